@@ -108,6 +108,8 @@ class PumpRole final : public NodeRole {
                                 : directory_.detect_unanchored_restore(last_contact_at);
     if (!result) throw std::runtime_error(result.error().message);
     store_.load_unfinished_refills();
+    for (const BootRecord& boot : directory_.get_boots())
+      store_.add_boot_cursor(boot.initial_cursor);
     try_store_access(
         [&] { is_replaced |= !store_.contains_command_mark(command_mark_.get_mark()); });
     is_replaced |= directory_.is_new_copy();

@@ -111,8 +111,11 @@ SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintm
           "(SELECT last_pruned_cursor FROM inbox_pruning))")) {}
 
 bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
-  for (const NodeId id : batch.refilling_ids)
-    is_cursor_range_due_ = is_cursor_range_due_ || !is_late_refill(id);
+  for (const NodeId id : batch.refilling_ids) {
+    if (is_cursor_range_due_ || is_late_refill(id)) continue;
+    is_cursor_range_due_ = true;
+    last_shared_cursor_ = find_earliest_loss(id);
+  }
   std::optional<std::size_t> uncertain_count_before;
   try {
     if (std::ranges::any_of(batch.messages, is_reading)) check_available_space();
@@ -125,7 +128,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
       // Only a transaction that writes a page shows that the disk has recovered.
       if (has_failed_) rewrite_header();
       if (is_cursor_range_due_ && !has_cursor_range_)
-        insert_cursor_range(database_, initial_cursor_, last_cursor_, clock_.get_wall_time());
+        insert_cursor_range(database_, last_shared_cursor_, last_cursor_, clock_.get_wall_time());
       if (!batch.messages.empty()) insert_messages(batch.messages);
       for (const auto& [id, bytes] : batch.controllers) {
         database_.execute_statement("REPLACE INTO controllers VALUES (?, ?)", id, bytes);
@@ -210,6 +213,26 @@ bool SqlitePumpStore::is_late_refill(NodeId source) const {
   } catch (const DatabaseError&) {
     return false;
   }
+}
+
+InboxCursor SqlitePumpStore::find_earliest_loss(NodeId source) const try {
+  // A controller refills before it sends anything new, so the loss follows its last message.
+  const auto last_sent = database_.query_integer<InboxCursor>(
+      "SELECT coalesce((SELECT max(cursor) FROM inbox WHERE source = ?1), "
+      "(SELECT last_cursor FROM pruned_sources WHERE source = ?1))",
+      source);
+  const client::CursorRanges ranges = load_cursor_ranges(database_);
+  // The loss that began the last range may explain the refill.
+  if (!ranges.empty() &&
+      (last_sent <= ranges.back().after || unfinished_refill_ids_.contains(source))) {
+    return initial_cursor_;
+  }
+  const auto next_boot = boot_cursors_.lower_bound(last_sent);
+  if (next_boot == boot_cursors_.end()) return initial_cursor_;
+  // The boots before the first one are unknown.
+  return std::min(next_boot == boot_cursors_.begin() ? last_sent : *next_boot, initial_cursor_);
+} catch (const DatabaseError&) {
+  return initial_cursor_;
 }
 
 void SqlitePumpStore::check_available_space() {

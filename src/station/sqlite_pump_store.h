@@ -62,6 +62,8 @@ class SqlitePumpStore final : public PumpStore {
   client::CursorRanges list_cursor_ranges() const { return load_cursor_ranges(database_); }
   /// Call it before the first commit, so that a refill that continues does not count as a new loss.
   void load_unfinished_refills();
+  /// An earlier boot began at `cursor`. A loss that only a refill reveals may have preceded it.
+  void add_boot_cursor(InboxCursor cursor) { boot_cursors_.insert(cursor); }
 
   /// The reason for the latest failure of commit_batch().
   const std::string& get_commit_error() const { return commit_error_; }
@@ -83,6 +85,9 @@ class SqlitePumpStore final : public PumpStore {
   void rewrite_header();
   /// True if the loss that began the last cursor range explains a refill by `source`.
   bool is_late_refill(NodeId source) const;
+  /// Returns the initial cursor of the first boot that may have followed the loss which `source`
+  /// refills.
+  InboxCursor find_earliest_loss(NodeId source) const;
   void check_available_space();
   void check_log_size(std::uintmax_t available_bytes);
   void insert_messages(const std::vector<InboxMessage>& messages);
@@ -93,7 +98,9 @@ class SqlitePumpStore final : public PumpStore {
   std::uintmax_t reserved_bytes_;
   InboxCursor last_cursor_;
   InboxCursor initial_cursor_ = last_cursor_;
-  /// Each boot starts at most one range, at `initial_cursor_`.
+  std::set<InboxCursor> boot_cursors_;
+  /// Each boot starts at most one range, at this cursor.
+  InboxCursor last_shared_cursor_ = initial_cursor_;
   bool is_cursor_range_due_ = false;
   bool has_cursor_range_ = false;
   bool has_command_change_ = true;

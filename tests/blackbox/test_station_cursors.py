@@ -8,7 +8,7 @@ import time
 
 import pytest
 from faulty_disk import FaultyDisk
-from local_mesh import LEAF, PUMP, RELAY, find_free_port, wait_until
+from local_mesh import LEAF, PUMP, RELAY, THIEF, find_free_port, wait_until
 from test_station_data import parse_csv, start_export
 
 
@@ -308,3 +308,37 @@ def test_inbox_cursor_of_a_controller_survives_its_lost_disk(station, run_on_nod
     mesh.start_nodes(RELAY)
     assert list_messages(2) == messages
     assert list_messages(messages[0][0]) == messages[1:]
+
+
+@pytest.mark.parametrize("is_image", [False, True])
+def test_restart_before_the_first_refill_skips_nothing(local_mesh, station, tmp_path, is_image):
+    """The daemon cannot see either loss at its start."""
+
+    def restart_pump():
+        local_mesh.stop_node(PUMP, signal.SIGTERM)
+        local_mesh.start_nodes(PUMP)
+
+    station.deliver_readings(b"saved")
+    local_mesh.stop_node(PUMP, signal.SIGTERM)
+    shutil.copy(station.directory / "station.db", tmp_path)
+    local_mesh.start_nodes(PUMP)
+    station.deliver_readings(b"lost 1", b"lost 2")
+    cursor = parse_csv(station.run_command("export").stdout)[-1][0]
+    for node_id in (RELAY, PUMP):
+        local_mesh.stop_node(node_id, signal.SIGTERM)
+    if is_image:
+        shutil.copy(tmp_path / "station.db", station.directory)
+        (station.directory / "station.mark").unlink()
+    else:
+        shutil.rmtree(station.directory)
+    local_mesh.start_nodes(PUMP, THIEF)
+    for payload in (b"new 1", b"new 2"):
+        station.deliver_readings(payload, source=THIEF)
+        restart_pump()
+    assert local_mesh.connect_client(PUMP).call_method("cursor_ranges")["ranges"] == []
+    local_mesh.start_nodes(RELAY)
+    station.deliver_readings(b"last")
+
+    expected = ["new 1", "new 2", *["saved"] * (not is_image), "lost 1", "lost 2", "last"]
+    rows = parse_csv(station.run_command("export", "--after", cursor).stdout)
+    assert [row[6] for row in rows] == expected

@@ -1,0 +1,15 @@
+# A restart before the first refill made a cursor skip readings
+
+**Found by** an independent test of the clients. A pump started with an empty directory, stored 20 readings of new controllers, and restarted. After an old controller's refill, a cursor
+from before the loss skipped those 20.
+
+**Cause.** Only the refill reveals such a loss, and the [new range of cursors](cursors-after-a-restore.md) began at the start of the boot that saw it.
+
+**Fix.** A controller refills before it sends anything new. So the range begins at the first boot after that controller's last stored message, which for an empty directory is the first one.
+That also covers a rolled-back image.
+
+**Limit.** A controller that has sent nothing since an earlier restore may be refilling for that one, so its range still begins at the present boot.
+
+**Cost.** If that controller had been silent for several boots before a rollback, the readings of those boots are renumbered too, and repeat.
+
+**Test.** `test_restart_before_the_first_refill_skips_nothing`.
