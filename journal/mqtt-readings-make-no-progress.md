@@ -10,8 +10,7 @@ connection. Mosquitto's default allows 20 unacknowledged publications.
 Progress carries over to the next connection (mqtt-loses-readings-in-broker-crash.md). The shipped configuration allows
 250 publications.
 
-**Rejected, and limits.** A connection that ends within its first two round trips replaces the will before the bridge
-has read it, so the last 90 s repeat.
+**Incomplete.** See aborted-mqtt-handshake-rewinds.md and valve-events-block-mqtt-readings.md.
 
 **Cost.** An installed broker needs `max_inflight_messages 250` for the full rate on a slow link.
 

@@ -27,12 +27,13 @@ void record_valve_changes(Database& database, const PumpBatch& batch, InboxCurso
 }
 
 std::vector<ValveChange> query_valve_changes(const Database& database, std::uint64_t after_serial,
-                                             InboxCursor first, InboxCursor last) {
+                                             InboxCursor first, InboxCursor last,
+                                             std::size_t max_count) {
   std::vector<ValveChange> changes;
   for (Query row = database.start_query(
            "SELECT * FROM valve_changes WHERE after_cursor BETWEEN ? AND ? AND serial > ? "
-           "ORDER BY after_cursor, serial",
-           first, last, after_serial);
+           "ORDER BY after_cursor, serial LIMIT ?",
+           first, last, after_serial, max_count);
        row.fetch_row();) {
     changes.push_back({row.get_integer<std::uint64_t>(0),
                        row.get_integer<InboxCursor>(1),

@@ -18,9 +18,10 @@ struct ValveChange {
 /// Call it before the commands of `batch` are written. `last_cursor` excludes its messages.
 void record_valve_changes(Database& database, const PumpBatch& batch, InboxCursor last_cursor);
 
-/// Returns the changes after `after_serial` whose `after_cursor` is from `first` to `last`, in
-/// order.
+/// Returns the first `max_count` changes after `after_serial` whose `after_cursor` is from `first`
+/// to `last`, in order.
 std::vector<ValveChange> query_valve_changes(const Database& database, std::uint64_t after_serial,
-                                             InboxCursor first, InboxCursor last);
+                                             InboxCursor first, InboxCursor last,
+                                             std::size_t max_count);
 
 }  // namespace fieldmesh::station

@@ -59,5 +59,30 @@ TEST_F(PublishProgressTest, RestoreDiscardsTheAcknowledgementsOfReusedCursors) {
   EXPECT_EQ(get_cursors(), std::pair(15, 15));
 }
 
+TEST_F(PublishProgressTest, WillOfAnAbortedAttemptRewindsToTheCheckpoint) {
+  progress.record_acknowledgement(InboxCursor{20}, 7);
+  progress.start_connection(ConnectionId{3}, ConnectionId{2}, {{}, InboxCursor{30}, 9});
+  EXPECT_EQ(progress.get_checkpoint(), (PublishCheckpoint{{}, InboxCursor{20}, 7}));
+  progress.start_connection(ConnectionId{5}, ConnectionId{4}, {{}, InboxCursor{15}, 6});
+  EXPECT_EQ(progress.get_checkpoint(), (PublishCheckpoint{{}, InboxCursor{15}, 6}));
+  answer_for(90s);
+  EXPECT_EQ(get_cursors(), std::pair(15, 15));
+}
+
+TEST_F(PublishProgressTest, CheckpointOfAnotherBootIsIgnored) {
+  progress.record_acknowledgement(InboxCursor{20}, 7);
+  progress.start_connection(ConnectionId{3}, ConnectionId{2},
+                            {client::BootId{2}, InboxCursor{20}, 7});
+  EXPECT_EQ(progress.get_checkpoint(), (PublishCheckpoint{{}, InboxCursor{10}, 0}));
+}
+
+TEST_F(PublishProgressTest, ChangeSerialLastsForOneBoot) {
+  progress.record_acknowledgement(InboxCursor{20}, 7);
+  progress.change_boot({}, InboxCursor{20});
+  EXPECT_EQ(progress.get_position().acknowledged_change_serial, 7);
+  progress.change_boot(client::BootId{2}, InboxCursor{20});
+  EXPECT_EQ(progress.get_position().acknowledged_change_serial, 0);
+}
+
 }  // namespace
 }  // namespace fieldmesh::station

@@ -126,7 +126,7 @@ PacketId MqttClient::unsubscribe_topics(const std::string& filter) {
       [&](int* id) { return mosquitto_unsubscribe(handle_.get(), id, filter.c_str()); });
 }
 
-PacketId MqttClient::publish_message(const MqttMessage& message) {
+PacketId MqttClient::publish_message(const MqttMessage& message, bool is_optional) {
   ++publication_count_;
   const std::size_t size = message.topic.size() + message.payload.size();
   const PacketId packet = send_request(
@@ -135,7 +135,7 @@ PacketId MqttClient::publish_message(const MqttMessage& message) {
                                  static_cast<int>(message.payload.size()), message.payload.data(),
                                  kQos, message.is_retained);
       },
-      /*is_optional=*/false, size);
+      is_optional, size);
   transfer_deadline_ = std::max(
       transfer_deadline_, last_request_time_ + std::chrono::seconds(size / kMinBytesPerSecond));
   return packet;

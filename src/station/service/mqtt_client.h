@@ -60,10 +60,10 @@ class MqttClient {
   MqttClient(const MqttClient&) = delete;
   MqttClient& operator=(const MqttClient&) = delete;
 
-  /// A refusal of an optional subscription does not end the connection.
+  /// A refusal of an optional request does not end the connection.
   PacketId subscribe_topics(const std::string& filter, bool is_optional = false);
   PacketId unsubscribe_topics(const std::string& filter);
-  PacketId publish_message(const MqttMessage& message);
+  PacketId publish_message(const MqttMessage& message, bool is_optional = false);
   /// Waits for network activity, for at most `timeout`. `is_retained` is the publisher's flag.
   std::vector<MqttMessage> receive_messages(std::chrono::milliseconds timeout);
 

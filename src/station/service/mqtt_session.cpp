@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <regex>
+#include <sstream>
 #include <utility>
 
 #include "crypto/host_crypto.h"
@@ -46,6 +47,20 @@ std::optional<ConnectionId> parse_connection_id(std::string_view text) {
   return ConnectionId{id};
 }
 
+std::string format_checkpoint(const PublishCheckpoint& checkpoint) {
+  return fmt::format("{} {} {}", to_underlying(checkpoint.boot), to_underlying(checkpoint.cursor),
+                     checkpoint.change_serial);
+}
+
+/// Returns the start of the inbox if `text` is malformed.
+PublishCheckpoint parse_checkpoint(const std::string& text) {
+  std::uint64_t boot = 0;
+  std::uint64_t cursor = 0;
+  std::uint64_t change_serial = 0;
+  if (!(std::istringstream(text) >> boot >> cursor >> change_serial)) return {};
+  return {client::BootId{boot}, InboxCursor{cursor}, change_serial};
+}
+
 /// Has only what the report itself says.
 Json encode_unknown_command(const StoredMessage& stored, const ValveReport& report) {
   Json status = encode_valve_status({.destination = stored.message.source,
@@ -80,24 +95,30 @@ MqttSession::MqttSession(StationContext& station, const BrokerOptions& broker,
       progress_(progress),
       pump_id_(unwrap_result(station.directory.read_pump_id())),
       topic_prefix_(fmt::format("application/{}", pump_id_)),
+      checkpoint_topic_(fmt::format("fieldmesh/{}/checkpoint", pump_id_)),
       id_(generate_connection_id()),
       client_(broker, fmt::format("fieldmesh-pump-{}", pump_id_), make_state_message("offline")) {
-  const std::optional<MqttMessage> state = read_retained_state();
-  progress_.start_connection(id_, state ? parse_connection_id(state->connection) : std::nullopt);
+  std::map<std::string, MqttMessage> retained = read_retained_messages();
+  const MqttMessage& state = retained[make_state_message("").topic];
+  checkpoint_ = parse_checkpoint(retained[checkpoint_topic_].payload);
+  progress_.start_connection(id_, parse_connection_id(state.connection), checkpoint_);
   connect_to_pump();
   // A broker that has crashed restores `online`, but not the will that would have replaced it.
-  if (!pump_ && (!state || state->payload != "offline"))
-    client_.publish_message(make_state_message("offline"));
+  if (!pump_ && state.payload != "offline") client_.publish_message(make_state_message("offline"));
 }
 
-std::optional<MqttMessage> MqttSession::read_retained_state() {
-  const std::string topic = make_state_message("").topic;
-  client_.subscribe_topics(topic, /*is_optional=*/true);
-  std::optional<MqttMessage> state;
-  for (const PacketId last = client_.unsubscribe_topics(topic); !client_.is_acknowledged(last);) {
-    for (MqttMessage& message : client_.receive_messages(kPollInterval)) state = std::move(message);
+std::map<std::string, MqttMessage> MqttSession::read_retained_messages() {
+  PacketId last{};
+  for (const std::string& topic : {make_state_message("").topic, checkpoint_topic_}) {
+    client_.subscribe_topics(topic, /*is_optional=*/true);
+    last = client_.unsubscribe_topics(topic);
   }
-  return state;
+  std::map<std::string, MqttMessage> retained;
+  while (!client_.is_acknowledged(last)) {
+    for (const MqttMessage& message : client_.receive_messages(kPollInterval))
+      retained[message.topic] = message;
+  }
+  return retained;
 }
 
 void MqttSession::connect_to_pump() {
@@ -116,6 +137,7 @@ void MqttSession::connect_to_pump() {
   }
   error_.reset();
   progress_.change_boot(pump_->get_greeting().boot, loaded_cursor_);
+  loaded_change_serial_ = progress_.get_position().acknowledged_change_serial;
   client_.subscribe_topics(get_command_filter());
   online_packet_ = client_.publish_message(make_state_message("online"));
 }
@@ -131,7 +153,6 @@ bool MqttSession::check_pump_connection() {
   poll_time_ = get_steady_time() + kRetryInterval;
   // If the node has restarted, the events may be from another history.
   events_.clear();
-  loaded_change_serial_ = 0;
   // In this order, so that no command is received that was published after `offline`.
   client_.unsubscribe_topics(get_command_filter());
   client_.publish_message(make_state_message("offline"));
@@ -180,9 +201,9 @@ void MqttSession::record_progress() {
   progress_.record_confirmation(client_.get_confirmed_time(), get_steady_time());
   if (online_packet_ && client_.is_acknowledged(*online_packet_)) online_packet_.reset();
   for (; !sent_events_.empty(); sent_events_.pop_front()) {
-    const auto& [cursor, packet] = sent_events_.front();
+    const auto& [cursor, change_serial, packet] = sent_events_.front();
     if (packet && !client_.is_acknowledged(*packet)) break;
-    progress_.record_acknowledgement(cursor);
+    progress_.record_acknowledgement(cursor, change_serial);
   }
 }
 
@@ -194,7 +215,7 @@ void MqttSession::load_events() {
         query_inbox(database, {.after = loaded_cursor_, .max_count = kBatchMessageCount});
     append_events(database, batch, batch.empty() ? last_cursor : batch.back().message.cursor);
     error_.reset();
-    if (batch.size() < kBatchMessageCount) poll_time_ = get_steady_time() + kPollInterval;
+    if (events_.size() < kBatchMessageCount) poll_time_ = get_steady_time() + kPollInterval;
   } catch (const DatabaseError& error) {
     // Commands continue, because a close needs no readable database.
     error_ = error.what();
@@ -203,26 +224,33 @@ void MqttSession::load_events() {
   check_pump_connection();
 }
 
-// Each change precedes the next message, so the cursor of that message stands for it too.
 void MqttSession::append_events(const Database& database, std::vector<StoredMessage>& batch,
                                 InboxCursor last) {
-  const auto changes = query_valve_changes(database, loaded_change_serial_, loaded_cursor_, last);
+  const auto changes = query_valve_changes(database, loaded_change_serial_, loaded_cursor_, last,
+                                           kBatchMessageCount);
+  // Each change precedes the next message, because a later query starts at that message's cursor.
+  if (changes.size() == kBatchMessageCount) {
+    std::erase_if(batch, [&](const StoredMessage& stored) {
+      return stored.message.cursor > changes.back().after_cursor;
+    });
+  }
   const auto sites = station_.sites.get_snapshot().index;
   auto change = changes.begin();
   const auto append_changes_before = [&](InboxCursor cursor) {
     for (; change != changes.end() && change->after_cursor < cursor; ++change) {
       const auto command =
           station_.directory.open_store().find_command(change->controller, change->command_id);
+      Event& event = events_.emplace_back(Event{loaded_cursor_, change->serial});
       if (command)
-        events_.push_back({loaded_cursor_, make_event(fmt::to_string(change->controller), "valve",
-                                                      encode_valve_status(*command))});
+        event.message =
+            make_event(fmt::to_string(change->controller), "valve", encode_valve_status(*command));
       loaded_change_serial_ = change->serial;
     }
   };
   for (StoredMessage& stored : batch) {
     append_changes_before(stored.message.cursor);
     bound_send_time(database, *sites, stored);
-    events_.push_back({stored.message.cursor, encode_event(stored, *sites)});
+    events_.push_back({stored.message.cursor, loaded_change_serial_, encode_event(stored, *sites)});
     loaded_cursor_ = stored.message.cursor;
   }
   append_changes_before(InboxCursor{UINT64_MAX});
@@ -247,6 +275,7 @@ std::optional<MqttMessage> MqttSession::encode_event(const StoredMessage& stored
 
 // Responses and events alternate, so neither can starve the other.
 void MqttSession::publish_queued_messages() {
+  publish_checkpoint();
   const auto has_due_response = [this] {
     return !responses_.empty() &&
            responses_.front().backlog_end <= client_.get_earliest_arrival_time();
@@ -257,13 +286,29 @@ void MqttSession::publish_queued_messages() {
       responses_.pop_front();
       is_response_next_ = false;
     } else {
-      const auto& [cursor, message] = events_.front();
+      const auto& [cursor, change_serial, message] = events_.front();
       sent_events_.push_back(
-          {cursor, message ? std::optional(client_.publish_message(*message)) : std::nullopt});
+          {cursor, change_serial,
+           message ? std::optional(client_.publish_message(*message)) : std::nullopt});
       events_.pop_front();
       is_response_next_ = true;
     }
   }
+}
+
+void MqttSession::publish_checkpoint() {
+  if (checkpoint_packet_ && client_.is_acknowledged(*checkpoint_packet_))
+    checkpoint_packet_.reset();
+  if (checkpoint_packet_ || checkpoint_ == progress_.get_checkpoint() ||
+      get_steady_time() < next_checkpoint_time_ || !client_.has_send_quota()) {
+    return;
+  }
+  checkpoint_ = progress_.get_checkpoint();
+  // If the access list denies it, an aborted attempt only repeats readings.
+  checkpoint_packet_ = client_.publish_message(
+      {checkpoint_topic_, format_checkpoint(checkpoint_), /*is_retained=*/true},
+      /*is_optional=*/true);
+  next_checkpoint_time_ = get_steady_time() + kPollInterval;
 }
 
 MqttMessage MqttSession::make_event(std::string_view device, std::string_view event,

@@ -29,15 +29,19 @@ class MqttSession {
   struct Event {
     /// The last message that this event or an earlier one publishes.
     InboxCursor cursor;
-    /// Empty for a malformed valve report.
+    /// The same for valve changes.
+    std::uint64_t change_serial;
+    /// Empty for a malformed valve report, and for a change of an unknown command.
     std::optional<MqttMessage> message;
   };
   struct SentEvent {
     InboxCursor cursor;
+    std::uint64_t change_serial;
     std::optional<PacketId> packet;
   };
 
-  std::optional<MqttMessage> read_retained_state();
+  /// Returns the retained state and checkpoint by topic.
+  std::map<std::string, MqttMessage> read_retained_messages();
   void connect_to_pump();
   /// If the node has restarted or does not answer, goes offline and returns false. The commands
   /// that have been received wait for connect_to_pump().
@@ -49,6 +53,7 @@ class MqttSession {
   std::optional<MqttMessage> encode_event(const StoredMessage& stored,
                                           const SiteIndex& sites) const;
   void publish_queued_messages();
+  void publish_checkpoint();
   bool can_execute_command() const;
   void handle_command(const MqttMessage& message);
   MqttMessage make_event(std::string_view device, std::string_view event,
@@ -60,10 +65,15 @@ class MqttSession {
   PublishProgress& progress_;
   const NodeId pump_id_;
   const std::string topic_prefix_;
+  const std::string checkpoint_topic_;
   const ConnectionId id_;
   MqttClient client_;
   std::optional<PumpClient> pump_;
   std::optional<PacketId> online_packet_;
+  /// The last one that the broker retained, or that this connection has sent.
+  PublishCheckpoint checkpoint_;
+  std::optional<PacketId> checkpoint_packet_;
+  SteadyTime next_checkpoint_time_;
   std::optional<std::string> error_;
   /// When to connect to the node or to query the inbox again.
   SteadyTime poll_time_;

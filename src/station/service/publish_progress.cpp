@@ -9,22 +9,31 @@ constexpr std::chrono::seconds kMaxAnswerInterval{3};
 }  // namespace
 
 PublishProgress::PublishProgress(const PublishPosition& position) : position_(position) {
-  record_acknowledgement(position.acknowledged_cursor);
+  record_acknowledgement(position.acknowledged_cursor, position.acknowledged_change_serial);
 }
 
-void PublishProgress::start_connection(ConnectionId id, std::optional<ConnectionId> will_id) {
-  if (will_id != position_.connection) rewind_to(position_.cursor);
+void PublishProgress::start_connection(ConnectionId id, std::optional<ConnectionId> will_id,
+                                       const PublishCheckpoint& checkpoint) {
+  if (will_id != position_.connection) {
+    const PublishCheckpoint held =
+        will_id && checkpoint.boot == position_.boot ? checkpoint : PublishCheckpoint{};
+    rewind_to(std::max(position_.cursor, held.cursor), held.change_serial);
+  }
   position_.connection = id;
   last_confirmation_.reset();
 }
 
 void PublishProgress::change_boot(client::BootId boot, InboxCursor last_shared) {
+  // A restored database reuses serials, even if it has every message.
+  const bool is_same_history =
+      boot == position_.boot && last_shared == position_.acknowledged_cursor;
   position_.boot = boot;
-  rewind_to(last_shared);
+  rewind_to(last_shared, is_same_history ? position_.acknowledged_change_serial : 0);
 }
 
-void PublishProgress::record_acknowledgement(InboxCursor cursor) {
+void PublishProgress::record_acknowledgement(InboxCursor cursor, std::uint64_t change_serial) {
   position_.acknowledged_cursor = cursor;
+  position_.acknowledged_change_serial = change_serial;
   const auto uptime = std::chrono::ceil<std::chrono::seconds>(broker_uptime_) + kBrokerWriteDelay;
   if (!acknowledgements_.empty() && acknowledgements_.back().durable_uptime == uptime) {
     acknowledgements_.pop_back();
@@ -47,9 +56,11 @@ void PublishProgress::record_confirmation(Clock::time_point confirmed_time, Cloc
   }
 }
 
-void PublishProgress::rewind_to(InboxCursor cursor) {
+void PublishProgress::rewind_to(InboxCursor cursor, std::uint64_t change_serial) {
   position_.cursor = std::min(position_.cursor, cursor);
   position_.acknowledged_cursor = std::min(position_.acknowledged_cursor, cursor);
+  position_.acknowledged_change_serial =
+      std::min(position_.acknowledged_change_serial, change_serial);
   for (Acknowledgement& entry : acknowledgements_) entry.cursor = std::min(entry.cursor, cursor);
 }
 

@@ -16,6 +16,8 @@ struct PublishPosition {
   /// During `connection`, the broker held every message up to this one.
   InboxCursor acknowledged_cursor = cursor;
   ConnectionId connection{};
+  /// During `connection`, the broker also held every valve change up to this serial.
+  std::uint64_t acknowledged_change_serial = 0;
 
   bool operator==(const PublishPosition&) const = default;
 };
