@@ -5,7 +5,7 @@
 **Cause.** A request named only the last queued close, so that it overtakes the stream. If an earlier close waited too, the request omitted the tag: the last
 one may be a duplicate and the earlier one new. The controller then applied it, although both may have been retries.
 
-**Fix.** A request names up to 8 closes, each with its tag, and the controller applies the newest that is no duplicate. The last close is in every request.
+**Fix.** A request names up to 7 closes, each with its tag, and the controller applies the newest that is no duplicate. The last close is in every request.
 The earlier ones take turns, back to the last one without a tag. The pump records `applied` for whichever the controller names.
 
 **Rejected.** Sending only the last tag would leave a valve open behind a full inbox. Naming the previous close only after the controller has answered
@@ -15,8 +15,11 @@ The earlier ones take turns, back to the last one without a tag. The pump record
 path it ignored all further ones, and a close in a later turn never ran. Neither had any close that followed an unanswered request for a message. The requested position now counts too:
 no command from there on is stored, so the close cannot end a later opening.
 
-**Cost.** Radio protocol 6. A request with a close is 1 byte longer, and 20 more for each further close. A new close that is followed by over 7 retried ones needs
-one more request for each 7, if the stream cannot deliver it. A cancel no longer removes an earlier close that a request has named.
+**Regression.** The first version named 8 closes. With an anchor that is 195 bytes, which fits a payload but not a control segment, whose header is 7 bytes longer. An independent test of the fix
+queued 8 closes and restarted the pump, which then aborted at each start. The size test had only encoded the request. The limit now has a static assertion, and the tests seal each largest control segment.
 
-**Tests.** `SeveralRetriedClosesDoNotEndALaterOpening`, `NewCloseIsAppliedInPlaceOfTheRetriesThatFollowIt`, `DuplicateClosesDoNotHideANewOneWithoutAnUpwardPath`
-and `CloseIsAppliedAfterAnUnansweredRequestHasMovedThePosition`.
+**Cost.** Radio protocol 6. A request with a close is 1 byte longer, and 20 more for each further close. A new close that is followed by over 6 retried ones needs
+one more request for each 6, if the stream cannot deliver it. A cancel no longer removes an earlier close that a request has named.
+
+**Tests.** `SeveralRetriedClosesDoNotEndALaterOpening`, `NewCloseIsAppliedInPlaceOfTheRetriesThatFollowIt`, `DuplicateClosesDoNotHideANewOneWithoutAnUpwardPath`,
+`AnyNumberOfQueuedClosesIsAppliedAfterARestartOfThePump` and `CloseIsAppliedAfterAnUnansweredRequestHasMovedThePosition`.

@@ -16,6 +16,17 @@ constexpr Duration kMaxOpenTransmissionLifetime = 30s;
 /// If an open has waited this long for the pump, its controller may have joined the pump meanwhile.
 constexpr Duration kMinHandoverTime = 1s;
 
+/// The header of a control segment is longer than that of a message, so a whole Payload does not
+/// fit.
+constexpr std::size_t kControlOverheadBytes = kSegmentOverheadBytes + sizeof(DownHeader::salt);
+/// Flags 2, request 24, anchor 8 and the count of closes 1.
+constexpr std::size_t kMaxRequestBytes = 35;
+constexpr std::size_t kQueuedCloseBytes = 20;
+constexpr std::size_t kMaxNamedCloseCount = 7;
+static_assert(kMaxNamedCloseCount <= QueuedCloses::capacity());
+static_assert(kControlOverheadBytes + kMaxRequestBytes + kMaxNamedCloseCount * kQueuedCloseBytes <=
+              kMaxSegmentBytes);
+
 RequestTag get_request_tag(const Command& command) {
   return make_valve_status(command).command.request_tag;
 }
@@ -310,7 +321,7 @@ QueuedCloses CommandSender::select_closes() {
   add_close(*candidates.front());
   const auto earlier_closes = std::span(candidates).subspan(1);
   if (close_offset_ >= earlier_closes.size()) close_offset_ = 0;
-  while (!closes.full() && close_offset_ < earlier_closes.size())
+  while (closes.size() < kMaxNamedCloseCount && close_offset_ < earlier_closes.size())
     add_close(*earlier_closes[close_offset_++]);
   return closes;
 }

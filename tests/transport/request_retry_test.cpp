@@ -296,6 +296,20 @@ TEST_F(RequestRetryTest, UnstoredCloseIsNoDuplicateOfItselfAfterARestart) {
   EXPECT_EQ(parse_valve_report(message.payload).value().outcome, ValveOutcome::kApplied);
 }
 
+// A request for the stream of an earlier boot also has an anchor, so it is the largest.
+TEST_F(RequestRetryTest, AnyNumberOfQueuedClosesIsAppliedAfterARestartOfThePump) {
+  for (int close_count = 1; close_count <= 20; ++close_count) {
+    path.settings.is_reachable = false;
+    std::vector<MessageId> ids;
+    for (int index = 0; index < close_count; ++index)
+      ids.push_back(send_close(std::to_string(100 * close_count + index)));
+    pump.restart_node();
+    path.settings.is_reachable = true;
+    run_for(2min);
+    for (const MessageId id : ids) EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+  }
+}
+
 TEST_F(RequestRetryTest, DuplicateCloseDoesNotReplaceThatOfACancel) {
   open_after_forgotten_close();
   path.settings.drop_filter = drop_upward;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "transport/testbed.h"
+
 namespace fieldmesh::test {
 namespace {
 
@@ -17,9 +19,29 @@ TEST(StreamControlTest, LargestRequestOfAControllerFitsInAPayload) {
                                                  .backfill_query = BackfillQuery{}});
   EXPECT_EQ(payload.size(), 195U);
   EXPECT_TRUE(parse_stream_control(payload));
+  Testbed testbed;
+  const UpHeader header{.type = SegmentType::kUpControl};
+  EXPECT_EQ(seal_up_segment(testbed.environment.crypto, {}, header, {}, payload).size(), 209U);
 }
 
-TEST(StreamControlTest, RequestOfAPumpNamesAtMostEightCloses) {
+TEST(StreamControlTest, LargestControlsOfAPumpFitInASegment) {
+  StreamControl request{.request = StreamRequest{.anchor = StreamId{1}}};
+  request.queued_closes.resize(7);
+  const StreamControl reply{.status = StreamStatus{.closed_end = MessageId{}},
+                            .clock = StreamClock{},
+                            .disk = DiskState{},
+                            .backfill_query = BackfillQuery{},
+                            .backfill_answer = BackfillAnswer{}};
+  for (const StreamControl& control : {request, reply}) {
+    Testbed testbed;
+    const Segment segment =
+        seal_down_segment(testbed.environment.crypto, {}, {.type = SegmentType::kDownControl}, {},
+                          encode_stream_control(control));
+    EXPECT_TRUE(parse_down_header(segment));
+  }
+}
+
+TEST(StreamControlTest, RequestWithMoreThanEightClosesIsMalformed) {
   StreamControl control{.request = StreamRequest{.anchor = StreamId{1}}};
   control.queued_closes.resize(QueuedCloses::capacity());
   control.queued_closes[7].tag = RequestTag{5};
