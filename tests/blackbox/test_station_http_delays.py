@@ -7,9 +7,10 @@ import signal
 import socket
 import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
-from local_mesh import PUMP, RELAY
+from local_mesh import PUMP, RELAY, wait_until
 
 VALVE_PATH = f"controllers/{RELAY}/valve"
 OPEN = {"action": "open", "duration_s": 600}
@@ -60,6 +61,7 @@ def test_export_times_out_only_for_a_client_that_reads_nothing(station):
     for _ in range(2):
         connection = station.mesh.resources.enter_context(closing(station.create_connection()))
         connection.request("GET", "/api/v1/readings.csv")
+        client_port = connection.sock.getsockname()[1]
         responses.append(connection.getresponse())
     slow_response, stalled_response = responses
     content = b""
@@ -67,6 +69,8 @@ def test_export_times_out_only_for_a_client_that_reads_nothing(station):
         content += slow_response.read(8000)
         time.sleep(1)
     assert (content + slow_response.read()).count(b"\r\n") == 20_001
+    established_entry = f":{connection.port:04X} 0100007F:{client_port:04X} 01 "
+    wait_until(lambda: established_entry not in Path("/proc/net/tcp").read_text())
     with pytest.raises(http.client.IncompleteRead):
         stalled_response.read()
 
