@@ -118,7 +118,8 @@ Result<> withdraw_succession(OrderLedger& ledger, const Replacement& replacement
   };
   if (std::ranges::none_of(last.table, names_new_id)) return {};
   return make_input_error(
-      "a later order with moves builds on the replacement of id {} by id {}, so it stays revoked; "
+      "a later order with moves builds on the replacement of id {} by id {}, or the authority "
+      "has no record of the moves before it, as after an upgrade; the id stays revoked, so "
       "give the device a new id",
       replacement.old_id, replacement.new_id);
 }
