@@ -84,6 +84,8 @@ UNSTORED_CLOSE = [
     OUTCOME | dict(command="c"),
 ]
 ADOPTED_MOVE = [MOVE | {"t": 24}, ADOPTION | {"t": 24.5}]
+LATE_MOVE = [MOVE | {"t": 30}, ADOPTION | {"t": 30.5}]
+PUMP_KILL = OUTAGE[0] | dict(t=24.5, nodes=[1])
 UNKNOWN = OUTCOME | {"state": "unknown"}
 CLOSED_SAMPLE = SAMPLE | dict(t=25, reply_s=25, open=False, remaining_s=0)
 OPEN_SAMPLE = CLOSED_SAMPLE | dict(open=True, remaining_s=6)
@@ -203,6 +205,17 @@ def create_late_thief_read(disk_loss_s):
         ([], [*UNSTORED_CLOSE, OPEN_SAMPLE, *ADOPTED_MOVE], {"valve_outcome"}),
         ([], [*UNSTORED_CLOSE, LATE_SAMPLE | {"open": False}, *ADOPTED_MOVE], {"valve_outcome"}),
         ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE], {"valve_outcome"}),
+        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, *LATE_MOVE], {"valve_outcome"}),
+        (
+            [],
+            [*UNSTORED_CLOSE, CLOSED_SAMPLE, *LATE_MOVE, PUMP_KILL, PUMP_RESTART | {"t": 31}],
+            set(),
+        ),
+        (
+            [],
+            [*UNSTORED_CLOSE, CLOSED_SAMPLE, *LATE_MOVE, PUMP_KILL, PUMP_RESTART | {"t": 27}],
+            {"valve_outcome"},
+        ),
         ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, MOVE | {"t": 40}], {"valve_outcome"}),
         ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, *LOAN, ADOPTED_MOVE[1]], {"valve_outcome"}),
         ([SAMPLE, OUTCOME], [CANCELLED, *PUMP_RESTORE, LATER_START], {"valve_outcome"}),

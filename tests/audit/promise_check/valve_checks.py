@@ -299,7 +299,7 @@ class ValveChecker:
         )
 
     def find_unstored_close_time(self, command: Event) -> float:
-        """A close runs before its write, which a move can prevent.
+        """A close runs before its write, which a move can prevent, also while the pump is down.
 
         Returns when the pump first showed it as applied, if a sample just afterwards has a closed
         valve.
@@ -310,7 +310,17 @@ class ValveChecker:
             if report["commands"].get(command["command"], [None])[0] == "applied"
         )
         applied_s = float(next((report["reply_s"] for report in reports), math.inf))
-        if command["action"] != "close" or not self.has_left_pump(command, applied_s + READ_LAG_S):
+        write_deadline_s = applied_s + READ_LAG_S
+        if self.history.is_down(command["node"], write_deadline_s, write_deadline_s):
+            write_deadline_s = min(
+                (
+                    fault["t"] + READ_LAG_S
+                    for fault in self.history.node_faults[command["node"]]
+                    if fault["action"] in ("restart", "resume") and fault["t"] > write_deadline_s
+                ),
+                default=math.inf,
+            )
+        if command["action"] != "close" or not self.has_left_pump(command, write_deadline_s):
             return math.inf
         for sample in self.history.by_type["valve_sample"]:
             if sample["node"] == command["controller"] and sample["t"] >= applied_s:
