@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "core/message.h"
+#include "pump/wall_clock.h"
 
 namespace fieldmesh::station {
 

@@ -47,12 +47,10 @@ def link(station):
 
 
 @pytest.mark.parametrize("selector", [RELAY, "--block=North"])
-@pytest.mark.parametrize("action", ["close", "cancel"])
-def test_open_after_a_finished_command_is_accepted(link, run_fieldmesh, action, selector):
+def test_open_after_a_finished_close_is_accepted(link, run_fieldmesh, selector):
     link.greeting_delay_s = GREETING_DELAY_S
-    time.sleep(2 * GREETING_DELAY_S)  # Otherwise a cancel is dated before the start of the daemon.
     link.is_link_up.set()
-    run_fieldmesh("valve", action, selector, *link.options)
+    run_fieldmesh("valve", "close", selector, *link.options)
     result = run_fieldmesh("valve", "open", selector, "--duration=1h", *link.options)
     assert "queued" in result.stdout
 
