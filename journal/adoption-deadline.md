@@ -40,6 +40,10 @@ Probes at four times the rate and outside the background class gave 51 late node
 gave 72 of 120 instead of 49. With links that are down 40% or 70% of the time, 18 seeds had no late node even without the attempt.
 A restarted node needs six frames in a row for the key, so the next gain needs a shorter exchange.
 
+**A further attempt** gave a required handshake's confirmation the attempts of a weak link after two failures. Only an authenticated reply causes one, so replays gain nothing.
+Late nodes in the idle yard fell from 16 to 7 on 12 seeds, but only from 60 to 51 on 60 fresh ones, and in the overloaded yard from 83 to 70 on 16.
+That is within the error, so it was not kept. The same rule for replies gave 49 instead of 39 in the overloaded yard.
+
 **Test.** `test_edge_of_an_overloaded_yard_adopts_in_time`, an expected failure.
 
 ## A flood of hellos in the name of the only new neighbour
@@ -48,6 +52,24 @@ A first contact cannot be authenticated cheaply. The two nodes share no secret t
 a certificate is public. A controller makes about 30 signature checks a second, and a thief within its fifth of
 the airtime sends ten times as many hellos. So no budget guarantees that the genuine one is checked, and a node
 without a budget would spend its CPU and battery on forgeries. Budgets per signal strength defeat a flood at any other
-strength. A fix needs a cheap proof from provisioning, which identities do not have; it was not attempted.
+strength. A cheap proof from provisioning would find the genuine hello, but issued identities have none.
+
+**Failed attempt.** Beyond its budgets, a node handled one frame after each random pause, so that no timing of the flood could exclude the genuine one. A hello
+no longer used up the free check of an awaited reply, and a flooded node repeated its required hellos five times a second. The table has the runs of 20 in which the key arrived
+within 60 s, on an ideal radio. The flood came at random times, at the neighbour's strength, and 330 frames a second are a fifth of `gfsk-2m`.
+
+| Build | Forged certificates, 40 a second | 330 a second | The genuine certificate with false nonces, 330 a second |
+| --- | --- | --- | --- |
+| Unchanged | 19 | 7 | 3 |
+| 5 further frames a second | 20 | 17 | 9 |
+| Also the two other changes | 20 | 20 | 13 |
+| Also 30 frames a second, nearly all of the CPU | 20 | 20 | 20 |
+
+Every build still failed the test, whose thief sends its forgeries just before each genuine frame. The attempt also lets any transmitter draw five times the
+signature checks and replies from each node in its range, and such replies have made readings late before. It was not kept.
+
+**No fix exists against a thief that reacts to frames.** A strobe names its destination and data channel in the clear. A thief that is as strong as the only neighbour can
+transmit during each frame for the victim instead of before it. At a signal-to-interference ratio of 0 dB, the radio model delivers 2 frames in 100,000. That takes less airtime than
+the flood, and no check of hellos, however cheap, sees a frame that was not received.
 
 **Test.** `test_handshake_flood_does_not_delay_adoption`, an expected failure.

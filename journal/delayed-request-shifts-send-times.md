@@ -17,4 +17,8 @@ because a delayed reply and a delayed request look the same.
 A request's sample now becomes the origin only if a reading or a report follows in the same session. Otherwise `sent_us` is null.
 That also leaves a backlog undated if the pump restarts just after such a request.
 
-**Test.** `tests/transport/send_time_test.cpp`: `IgnoresADelayedRequestAfterASlowHandshake`, `IsUnknownIfTheControllerRestartsDuringADelayedRequest`.
+**The last repeated request.** Other random timers failed this fix's test, and a sweep of the pause's length showed errors of up to 3.5 s. A request that was repeated
+just before the pause ended was within the 3 s of tolerance. The limit is now the route estimate alone, and the two retries are counted per session.
+On long routes, [the hello now replaces the wait](clock-sample-delays-first-readings.md).
+
+**Test.** `tests/transport/send_time_test.cpp`: `IgnoresADelayedRequestAfterASlowHandshake`, `IsUnknownIfTheControllerRestartsDuringADelayedRequest`, `IgnoresTheDelayOfTheLastRepeatedRequest`.

@@ -19,4 +19,7 @@ other nodes. Against a thief that also sends random ones (`forge_ack`), it fell 
 on every path to a dead or overloaded pump, and was not kept. A controller can verify its own receipts, but chooses only
 the first hop, so a fix needs source routes or receipts that each relay can verify.
 
+**Not built.** Flooding the readings that draw no receipt needs no trust in any route. But a dead pump looks the same to its controllers, and would
+make each of its 3,333 nodes relay 111 readings a second. With 15 neighbours and 1 ms a frame, that is 1.8 times a channel.
+
 **Test.** `test_sinkhole_does_not_stop_honest_traffic`, an expected failure.
