@@ -7,7 +7,7 @@
 **Cause.** A timeout or a lost connection to the daemon ended the session with the broker, and with it the queues of commands and responses.
 
 **Fix.** The session outlives the daemon. It unsubscribes, publishes `offline`, sends its remaining responses, and keeps the received commands until the daemon
-answers. It checks that before each run of commands. They are dated from their arrival, so a stale open is refused as `expired` or `superseded`.
+answers. It checks that before each run of commands. They are dated from their arrival, and an open among them is refused (waiting-open-outlasts-discarded-close.md).
 
 **Rejected.** Staying `online` during the stall: a publisher could not tell that nothing runs. Passing the queues to the next session: they would also outlast a long outage of the broker,
 during which other clients command the valves.

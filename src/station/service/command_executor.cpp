@@ -92,6 +92,11 @@ Json CommandExecutor::send_to_group(const std::optional<std::string>& block, Jso
 
 void CommandExecutor::add_source(const CommandSource& source, const PumpClient& pump,
                                  Json& request) const {
+  if (source.precedes_outage && request.at("method") == "valve_open") {
+    throw ServiceError(client::kNotConnected,
+                       "the open waited while the bridge was offline, and a later close may have "
+                       "been discarded; repeat it if it still applies");
+  }
   client::add_wait_time(source.issued, pump.get_accept_time(), request);
   if (!request.contains("waited_ms")) return;
   const bool is_delayed =

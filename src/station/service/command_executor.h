@@ -27,6 +27,8 @@ struct CommandSource {
   client::TimeBounds issued;
   /// It may have waited during a stall, so it counts as issued at `issued.earliest`.
   bool is_delayed = false;
+  /// The channel has discarded later commands, of which one may be a close, so an open is refused.
+  bool precedes_outage = false;
 };
 
 /// Passes the commands of HTTP and MQTT clients to the node, at most once for each `id`.

@@ -43,6 +43,8 @@ struct MqttMessage {
   /// response waits until then, so that a command which follows it is not taken for a concurrent
   /// one.
   std::chrono::steady_clock::time_point backlog_end;
+  /// Later messages were discarded while it waited, because the subscription had ended.
+  bool precedes_outage = false;
 };
 
 /// Names a request until the broker has acknowledged it.

@@ -138,6 +138,7 @@ void MqttSession::connect_to_pump() {
   error_.reset();
   progress_.change_boot(pump_->get_greeting().boot, loaded_cursor_);
   loaded_change_serial_ = progress_.get_position().acknowledged_change_serial;
+  for (MqttMessage& command : commands_) command.precedes_outage = true;
   client_.subscribe_topics(get_command_filter());
   online_packet_ = client_.publish_message(make_state_message("online"));
 }
@@ -154,7 +155,7 @@ bool MqttSession::check_pump_connection() {
   // If the node has restarted, the events may be from another history.
   events_.clear();
   // In this order, so that no command is received that was published after `offline`.
-  client_.unsubscribe_topics(get_command_filter());
+  unsubscribe_packet_ = client_.unsubscribe_topics(get_command_filter());
   client_.publish_message(make_state_message("offline"));
   return false;
 }
@@ -178,7 +179,8 @@ void MqttSession::exchange_messages() {
   if (!pump_) {
     publish_queued_messages();
     // A later acknowledgement would advance the position by a cursor of the previous boot.
-    if (sent_events_.empty() && get_steady_time() >= poll_time_) connect_to_pump();
+    if (sent_events_.empty() && !unsubscribe_packet_ && get_steady_time() >= poll_time_)
+      connect_to_pump();
     return;
   }
   if (can_execute_command() && check_pump_connection()) {
@@ -200,6 +202,8 @@ bool MqttSession::can_execute_command() const {
 void MqttSession::record_progress() {
   progress_.record_confirmation(client_.get_confirmed_time(), get_steady_time());
   if (online_packet_ && client_.is_acknowledged(*online_packet_)) online_packet_.reset();
+  if (unsubscribe_packet_ && client_.is_acknowledged(*unsubscribe_packet_))
+    unsubscribe_packet_.reset();
   for (; !sent_events_.empty(); sent_events_.pop_front()) {
     const auto& [cursor, change_serial, packet] = sent_events_.front();
     if (packet && !client_.is_acknowledged(*packet)) break;
@@ -340,8 +344,10 @@ void MqttSession::handle_command(const MqttMessage& message) {
       throw ServiceError(kBadRequest,
                          "the topic's device must be a controller id, or group for valves");
     }
-    const CommandSource source{
-        select_channel(message), {message.earliest_time, message.latest_time}, message.is_delayed};
+    const CommandSource source{select_channel(message),
+                               {message.earliest_time, message.latest_time},
+                               message.is_delayed,
+                               message.precedes_outage};
     Json result = controller
                       ? station_.commands.execute_command(source, kind, *controller, id, body)
                       : station_.commands.execute_group_command(source, id, body);

@@ -70,6 +70,8 @@ class MqttSession {
   MqttClient client_;
   std::optional<PumpClient> pump_;
   std::optional<PacketId> online_packet_;
+  /// Commands can arrive until the broker has acknowledged it.
+  std::optional<PacketId> unsubscribe_packet_;
   /// The last one that the broker retained, or that this connection has sent.
   PublishCheckpoint checkpoint_;
   std::optional<PacketId> checkpoint_packet_;
