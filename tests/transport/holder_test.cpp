@@ -205,6 +205,51 @@ TEST_F(HolderTest, UpgradeAfterFiveLoansIsExpectedToCopyReadings) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_count, 10U), "stored_count");
 }
 
+/// The borrower has succeeded the revoked pump, and the log has evicted that one's readings.
+struct UpgradedSuccessorTest : HolderTest {
+  UpgradedSuccessorTest() {
+    deliver_readings(20);
+    move_controller(borrower);
+    revoke_pump(pump);
+    deliver_readings(1500);
+  }
+};
+
+TEST_F(UpgradedSuccessorTest, LaterPumpDoesNotCountWhatTheSuccessorMayHave) {
+  move_controller(third_pump);
+  deliver_readings(3);
+  restart_without_ledger();
+  run_for(1h);
+  controller.restart_node();
+  run_for(1h);
+  EXPECT_EQ(read_sorted_numbers(borrower), make_numbers(0, 1520));
+  EXPECT_FALSE(claims_loss(third_pump));
+  EXPECT_TRUE(has_uncounted_gap(third_pump));
+}
+
+TEST_F(UpgradedSuccessorTest, SuccessorHasNoGapAfterALoanAndItsReturn) {
+  move_controller(third_pump);
+  deliver_readings(3);
+  move_controller(borrower);
+  deliver_readings(3);
+  restart_without_ledger();
+  run_for(1h);
+  for (const Pump* node : pumps) EXPECT_THAT(node->disk.pump_store.get_gaps(), IsEmpty());
+}
+
+TEST_F(HolderTest, RevocationAfterAnUpgradeIsCountedDespiteAnotherFormerPump) {
+  deliver_readings(20);
+  move_controller(borrower);
+  deliver_readings(1500);
+  move_controller(third_pump);
+  deliver_readings(3);
+  restart_without_ledger();
+  revoke_pump(pump);
+  controller.restart_node();
+  run_for(1h);
+  EXPECT_EQ(count_lost_messages(third_pump), 20U);
+}
+
 // A known issue: see journal/identity-change-at-upgrade.md.
 TEST_F(HolderTest, KnownIssueIdentityThatChangesAtTheUpgradeCopiesReadings) {
   deliver_readings(5);

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "core/transport/history_migration.h"
+
 namespace fieldmesh {
 
 Outbox::Outbox(const TransportContext& context, MessageStore& store)
@@ -14,6 +16,7 @@ Outbox::Outbox(const TransportContext& context, MessageStore& store)
       end_at_boot_(store.get_outbox_range().end),
       ledger_(store, static_cast<std::uint32_t>(to_underlying(stream_) >> 32U),
               context.identity.pump_id) {
+  release_ambiguous_ranges(store, context.revocations, ledger_, orphans_);
   std::ignore = ledger_.save_changes();  // The first settlement tries again.
   // The newest page is destroyed, and the host has kept no HighWaterMark to count its messages.
   if (end_at_boot_ < copy_.get_outbox_end() && orphans_.save_entry({kUncountedOrphans, kNoNode}))
