@@ -7,6 +7,8 @@ A second successor that was restored from a backup of 0.2.0 raised `readings_unv
 
 **Fix.** The first copy id begins at sequence number 0, like that of an original. A log that is older than its id is the one that a migrated record has known.
 
+A power loss in the upgraded controller's first start had the same effect, because only RAM knew that the id was the first. The copy history is now written after that id.
+
 **Cost.** A controller that is restored from a copy of 0.2.0 looks like one that is upgraded, so such a gap is only unverified.
 
-**Test.** `UpgradedLogOfADeviceThatWasInstalledDuringALoanIsNoRestoredCopy`, `OldBackupOfASecondSuccessorLeavesNoGap`.
+**Test.** `UpgradedLogOfADeviceThatWasInstalledDuringALoanIsNoRestoredCopy`, `PowerLossDuringTheUpgradeIsNoRestore`, `OldBackupOfASecondSuccessorLeavesNoGap`.

@@ -15,8 +15,8 @@ struct UpgradedGapTest : testing::Test, HolderTestbed {
         {.controllers = {encode_controller_row(kControllerId, record)}}));
     return disk;
   }
-  /// Restarts the controller without the records that version 0.2.0 lacks, and with a new copy id.
-  void upgrade_controller() {
+  /// Returns the controller's disk without the records that version 0.2.0 lacks.
+  Disk drop_ledgers() const {
     Disk disk = controller.disk;
     // The control log has not wrapped, so positions are offsets.
     const RecordLog log(disk.flash, kInboxControlRegion, 0);
@@ -28,8 +28,10 @@ struct UpgradedGapTest : testing::Test, HolderTestbed {
           kInboxControlRegion.first_page * kFlashPageBytes + record->position + kRecordHeaderBytes,
           1);
     }
-    controller.restart_node(disk);
+    return disk;
   }
+  /// The host gives such a disk its first copy id.
+  void upgrade_controller() { controller.restart_node(drop_ledgers()); }
   /// Returns the pump's backup from before the upgrade.
   Disk upgrade_nodes() {
     Disk backup = drop_loss_account(pump);
@@ -113,6 +115,31 @@ TEST_F(UpgradedGapTest, UpgradedLogOfADeviceThatWasInstalledDuringALoanIsNoResto
   run_for(10min);
   EXPECT_TRUE(has_uncounted_gap(pump));
   EXPECT_FALSE(claims_loss(pump));
+}
+
+TEST_F(UpgradedGapTest, PowerLossDuringTheUpgradeIsNoRestore) {
+  deliver_readings(3);
+  const Disk released_disk = drop_ledgers();
+  bool has_lost_power = true;
+  for (std::uint64_t operation_count = 0; has_lost_power; ++operation_count) {
+    controller.transport.reset();
+    controller.disk = released_disk;
+    MemoryFlash& flash = controller.disk.flash;
+    flash.schedule_power_loss(operation_count);
+    const TransportContext context = controller.make_context();
+    FlashMessageStore first_store(flash);
+    Outbox(context, first_store).set_disk_copy_id(1);
+    has_lost_power = flash.has_lost_power();
+    flash.cycle_power(operation_count);
+
+    FlashMessageStore store(flash);
+    Outbox outbox(context, store);
+    outbox.set_disk_copy_id(1);
+    StreamControl control;
+    outbox.add_disk_state(kPumpId, control);
+    ASSERT_EQ(control.orphan_coverage, OrphanCoverage::kComplete) << operation_count;
+    ASSERT_EQ(control.disk->copy_begin, SequenceNumber{}) << operation_count;
+  }
 }
 
 TEST_F(UpgradedGapTest, OldBackupOfASecondSuccessorLeavesNoGap) {

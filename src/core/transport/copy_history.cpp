@@ -31,8 +31,10 @@ CopyHistory::CopyHistory(MessageStore& store, std::uint32_t copy_id,
           : !contains_pump(provisioned_id) && context.revocations.is_revoked(provisioned_id)) {
     pump_ids_.push_back(provisioned_id);
   }
-  is_first_id_pending_ = copy_id == 0 && has_pump();
-  save_record();
+  is_first_id_pending_ = copy_id == 0;
+  // With a record, the boot after a power loss would take its first id for a restore.
+  is_saved_ = false;
+  if (!is_first_id_pending_ || !has_pump()) save_record();
 }
 
 void CopyHistory::record_copy(std::uint32_t copy_id) {

@@ -151,9 +151,9 @@ OrphanCoverage Outbox::get_orphan_coverage(NodeId pump_id) const {
 }
 
 void Outbox::set_disk_copy_id(std::uint32_t id) {
-  const SequenceNumber copy_begin = copy_.is_first_id_pending() ? SequenceNumber{} : end_at_boot_;
+  // In this order, a power loss between the writes keeps the pumps of an upgraded disk.
+  streams_.record_copy(id, copy_.is_first_id_pending() ? SequenceNumber{} : end_at_boot_);
   copy_.record_copy(id);
-  streams_.record_copy(id, copy_begin);
 }
 
 void Outbox::confirm_orphans(NodeId pump_id) {
