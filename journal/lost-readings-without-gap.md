@@ -60,8 +60,11 @@ A gap would have to accompany each installation, loan or restart.
 | Loss | Looks like |
 | --- | --- |
 | The pump and all its controllers have empty disks | A new installation |
-| A former borrower is emptied, the controller loses its disk, and no pump that has seen the loan survives | A controller that it has never borrowed |
+| A former borrower is emptied or revoked, the controller loses its disk, and no pump that has served the controller at the time of the loan survives | A controller that it has never borrowed |
 | The controller's file system is rolled back unnoticed, and the pump is lost before the next session | A restart |
+
+The second row also holds if the lender is replaced after the loan, or has first heard the controller after it. The controller's disk still named the borrower then, so a fix exists for these:
+each audit could tell the current pump the other holders. There was no time for an attempt. `KnownIssueSuccessorOfALenderDoesNotKnowItsFormerBorrower` expects the failure.
 
 A pump without `sites.json` does not know its revoked controllers. It reports them at its first start with the list, and raises `site_list_unusable` until then.
 

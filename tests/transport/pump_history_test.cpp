@@ -32,6 +32,32 @@ TEST_F(PumpHistoryTest, NewBorrowerDeliversAMessageOfAnEarlierBootAfterManyLoans
   EXPECT_THAT(borrower.acknowledged, testing::ElementsAre(0));
 }
 
+TEST(PowerLossAtAMoveTest, KeepsTheBorrowersMessageOfAnEarlierBoot) {
+  for (std::uint64_t operation_count = 0; operation_count < 12; ++operation_count) {
+    HolderTestbed testbed;
+    HolderTestbed::Pump& borrower = *testbed.pumps[1];
+    borrower.acknowledgement_check = testbed.pump.acknowledgement_check;
+    const NodeId borrower_id = borrower.identity.get_id();
+    const SignedOrder order =
+        testbed.environment.authority.sign_assignments({{kControllerId, borrower_id}}, {}).value();
+    testbed.path.settings.drop_filter = [&](const Datagram& datagram) {
+      return datagram.origin == borrower_id;
+    };
+    borrower.apply_order(order);
+    borrower.send_messages(1);
+    testbed.run_for(1min);
+    borrower.restart_node();
+    testbed.pump.restart_node();
+    testbed.pump.send_messages(1);
+    testbed.run_for(2min);
+    testbed.apply_order(order);
+    testbed.controller.disk.flash.schedule_power_loss(operation_count);
+    testbed.path.settings = {};
+    testbed.run_for(5min);
+    EXPECT_THAT(borrower.acknowledged, testing::ElementsAre(0)) << operation_count;
+  }
+}
+
 TEST(AppendIntervalTest, EvictsAPumpOnlyIfEachIntervalHasAnother) {
   PumpHistory history;
   SequenceNumber begin{};

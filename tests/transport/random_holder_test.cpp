@@ -285,7 +285,7 @@ class HolderCampaign : HolderTestbed {
     if (is_revoked(*holder) ? std::ranges::any_of(pumps, has_gap) : has_gap(holder)) return true;
     // See journal/lost-readings-without-gap.md.
     const bool may_be_forgotten_loan =
-        holder != &pump && emptied_pumps_.contains(holder) &&
+        holder != &pump && (emptied_pumps_.contains(holder) || is_revoked(*holder)) &&
         (replaced_pumps_.contains(pumps.front()) || is_revoked(pump));
     return may_be_forgotten_loan || rolled_back_pumps_.contains(holder) || has_rolled_back_;
   }

@@ -300,6 +300,20 @@ TEST_F(UncountedGapTest, LoanThatNoDiskRemembersIsExpectedToLeaveNoGap) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
 }
 
+// A known issue: see journal/lost-readings-without-gap.md.
+TEST_F(UncountedGapTest, KnownIssueSuccessorOfALenderDoesNotKnowItsFormerBorrower) {
+  lend_controller(5);
+  revoke_pump(pump);
+  move_controller(successor);
+  deliver_readings(1);
+  replace_disk(controller);
+  run_for(5min);
+  revoke_pump(borrower);
+  run_for(1h);
+  const bool has_gap = !successor.disk.pump_store.get_gaps().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
 TEST_F(UncountedGapTest, DeviceThatIsInstalledDuringTheLoanOfADeadPumpIsUnverified) {
   path.settings.is_reachable = false;
   move_controller(borrower);

@@ -264,7 +264,7 @@ void ControllerTransport::handle_reply(ByteView segment) {
   // The pump's lost disk may have held an undelivered close.
   if (std::exchange(pump_disk_generation_, offer->disk_generation) != offer->disk_generation)
     valve_.abandon_opening();
-  const auto departure_bits = outbox_.find_departure_bits();
+  const auto departure_bits = outbox_.find_departure_bits(receiver_.get_position().stream);
   // A borrower cannot know whether the provisioned pump has heard an earlier disk.
   has_earlier_disk_ |=
       store_.get_pump_history().empty() &&

@@ -202,9 +202,13 @@ NodeId Outbox::get_recorded_pump() const {
   return history.empty() ? context_.identity.pump_id : history[history.size() - 1].pump_id;
 }
 
-std::optional<std::uint32_t> Outbox::find_departure_bits() const {
-  if (get_recorded_pump() == context_.pump_id) return std::nullopt;
+std::optional<std::uint32_t> Outbox::find_departure_bits(StreamId command_stream) const {
   const PumpHistory& history = store_.get_pump_history();
+  // A power loss may have followed record_pump() before the pump's first stream was opened.
+  const bool is_stream_unchanged =
+      history.size() > 1 &&
+      history[history.size() - 2].command_stream_bits == static_cast<std::uint32_t>(command_stream);
+  if (get_recorded_pump() == context_.pump_id && !is_stream_unchanged) return std::nullopt;
   const auto* interval = std::ranges::find(history, context_.pump_id, &PumpInterval::pump_id);
   if (interval != history.end()) return interval->command_stream_bits;
   if (may_lack_pump(history)) return std::nullopt;

@@ -83,8 +83,9 @@ class Outbox {
   /// The pump of the last session, in any boot.
   NodeId get_recorded_pump() const;
   /// Returns the present pump's PumpInterval::command_stream_bits, or 0 if it has opened no stream
-  /// on this disk. Empty if the last session was with that pump, or if the history may lack it.
-  std::optional<std::uint32_t> find_departure_bits() const;
+  /// on this disk. Empty if that pump has opened `command_stream` since the last move, or if the
+  /// history may lack it.
+  std::optional<std::uint32_t> find_departure_bits(StreamId command_stream) const;
   /// Must succeed before the current pump settles a message or replaces `command_stream`. It also
   /// records a first pump, so that a new identity file with another pump counts as a move.
   [[nodiscard]] bool record_pump(StreamId command_stream);
