@@ -96,6 +96,7 @@ void append_loss_evidence(const LossAccount& losses, ControllerRow& row) {
   append_bytes(encode_integer<1>(losses.has_unaudited_loss), row);
   append_bytes(encode_integer<1>(losses.has_revoked_holder), row);
   append_bytes(encode_integer<1>(losses.is_contact_restored), row);
+  append_bytes(encode_integer<1>(losses.was_moved_away), row);
   append_bytes(encode_integer<1>(losses.previous_disks.size()), row);
   for (const DiskState& disk : losses.previous_disks) append_bytes(encode_disk_state(disk), row);
 }
@@ -104,6 +105,7 @@ void read_loss_evidence(Reader& reader, LossAccount& losses) {
   losses.has_unaudited_loss = reader.read_u8() != 0;
   losses.has_revoked_holder = reader.read_u8() != 0;
   losses.is_contact_restored = reader.read_u8() != 0;
+  losses.was_moved_away = reader.read_u8() != 0;
   for (std::size_t count = reader.read_u8(); count > 0 && reader.is_valid(); --count)
     losses.previous_disks.push_back(read_disk_state(reader));
 }

@@ -120,6 +120,8 @@ struct LossAccount {
   bool has_unaudited_loss = false;
   /// The last BackfillQuery::has_revoked_holder.
   bool has_revoked_holder = false;
+  /// The controller has been assigned to another pump, and has stated no disk as this one's since.
+  bool was_moved_away = false;
   /// The last copy of each disk other than `disk`, oldest first.
   std::vector<DiskState> previous_disks;
 

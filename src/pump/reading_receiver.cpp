@@ -91,6 +91,8 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
     stage_uncounted_gap(record);
   }
   if (is_other_copy) stage_unstated_gap(has_loss_evidence, record);
+  if (is_other_copy && coverage == OrphanCoverage::kUnknown && returns_from_revoked_pump(record))
+    stage_first_contact_gap(record);
   if (is_first_contact && coverage == OrphanCoverage::kUnknown) {
     record.losses.unverified_at = context_.get_pump_time();
     if (follows_revoked_pump(record)) stage_first_contact_gap(record);
@@ -169,6 +171,10 @@ void ReadingReceiver::check_uncounted_losses(DiskLossScope scope, ControllerReco
   if (scope.includes_new_record && losses.unverified_at != PumpTime{} &&
       !losses.is_contact_restored)
     stage_first_contact_gap(record);
+  if (losses.is_revoked && returns_from_revoked_pump(record)) {
+    losses.was_moved_away = false;
+    stage_unverified_gap(record);
+  }
   const bool has_revoked_pump = std::erase_if(losses.orphan_pump_ids, is_revoked) > 0;
   const bool has_unheard_change =
       losses.unheard_change_at != PumpTime{} && std::exchange(losses.may_be_rolled_back, false);
@@ -194,6 +200,13 @@ bool ReadingReceiver::follows_revoked_pump(const ControllerRecord& record) const
   return has_revoked_pump;
 }
 
+bool ReadingReceiver::returns_from_revoked_pump(const ControllerRecord& record) const {
+  const NodeId provisioned_id = record.report.provisioned_pump_id;
+  return record.losses.was_moved_away && context_.revocations.is_revoked(provisioned_id) &&
+         context_.revocations.resolve_pump(controller_, provisioned_id) ==
+             context_.identity.get_id();
+}
+
 void ReadingReceiver::record_unknown_pump(ControllerRecord& record) {
   if (record.losses.other_pump_ids.insert(kNoNode).second)
     writes_.stage_controller(controller_, record);
@@ -216,8 +229,12 @@ void ReadingReceiver::track_other_pumps(DiskLossScope scope, ControllerRecord& r
     is_changed |= record.losses.orphan_pump_ids.erase(provisioned_id) > 0;
   // A disk that knows of the revocation names that pump's messages in its audit. A reading under
   // the new state may overtake that.
-  if (disk_state_digest_ == revocations.get_state().digest && !record.losses.is_restored)
+  const bool is_audited =
+      disk_state_digest_ == revocations.get_state().digest && !record.losses.is_restored;
+  if (is_audited)
     is_changed |= std::erase_if(ids, [&](NodeId id) { return may_be_revoked(id, scope); }) > 0;
+  if (!is_own || is_audited)
+    is_changed |= std::exchange(record.losses.was_moved_away, !is_own) == is_own;
   if (is_changed) writes_.stage_controller(controller_, record);
 }
 

@@ -106,6 +106,9 @@ class ReadingReceiver {
   bool may_be_revoked(NodeId pump_id, DiskLossScope scope) const;
   /// True if the table leads the controller to its pump from or through a revoked one.
   bool follows_revoked_pump(const ControllerRecord& record) const;
+  /// True if this former pump is the controller's own again, and has had no audit of the messages
+  /// of its revoked provisioned pump.
+  bool returns_from_revoked_pump(const ControllerRecord& record) const;
   /// The pump may lack messages that no node remembers.
   void stage_uncounted_gap(ControllerRecord& record);
   /// As stage_uncounted_gap(), but nothing shows that such a message has existed.

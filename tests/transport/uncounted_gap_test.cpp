@@ -64,7 +64,7 @@ struct UncountedGapTest : testing::Test, HolderTestbed {
   /// Returns the pump's disk with a controller record of version 3.
   Disk make_backup_of_version_3() {
     ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
-    constexpr std::size_t kBytesSinceVersion3 = 40;
+    constexpr std::size_t kBytesSinceVersion3 = 41;
     row.bytes.resize(row.bytes.size() - kBytesSinceVersion3);
     row.bytes[0] = 3;
     Disk backup = pump.disk;
@@ -231,6 +231,44 @@ TEST_F(UncountedGapTest, SuccessorReportsAControllerWithAnEmptyDisk) {
   move_controller(successor);
   replace_disk(controller);
   expect_unverified_gap(successor);
+}
+
+TEST_F(UncountedGapTest, FormerBorrowerThatSucceedsTheLenderReportsAnEmptyDisk) {
+  lend_controller(1);
+  deliver_readings(5);
+  path.settings.is_reachable = false;
+  replace_disk(controller);
+  borrower.restart_node();
+  revoke_pump(pump);
+  move_controller(borrower);
+  run_for(1min);
+  borrower.restart_node();
+  path.settings = {};
+  expect_unverified_gap(borrower);
+}
+
+TEST_F(UncountedGapTest, FormerBorrowerThatSucceedsTheLenderReportsARevokedController) {
+  lend_controller(1);
+  deliver_readings(5);
+  revoke_id(kControllerId);
+  revoke_pump(pump);
+  expect_no_gap();
+  lend_whole_pump(kPumpId, borrower);
+  expect_unverified_gap(borrower);
+  borrower.restart_node();
+  expect_unverified_gap(borrower);
+}
+
+TEST_F(UncountedGapTest, FormerBorrowerThatHasAuditedTheLendersReadingsLeavesNoGap) {
+  lend_controller(1);
+  deliver_readings(5);
+  revoke_pump(pump);
+  move_controller(borrower);
+  run_for(5min);
+  replace_disk(controller);
+  expect_no_gap();
+  revoke_id(kControllerId);
+  expect_no_gap();
 }
 
 TEST_F(UncountedGapTest, NewDiskOnLoanFetchesTheOrphanRangesOfItsProvisionedPump) {
