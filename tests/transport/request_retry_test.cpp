@@ -300,9 +300,9 @@ TEST_F(RequestRetryTest, UnstoredCloseIsNoDuplicateOfItselfAfterARestart) {
 TEST_F(RequestRetryTest, AnyNumberOfQueuedClosesIsAppliedAfterARestartOfThePump) {
   for (int close_count = 1; close_count <= 20; ++close_count) {
     path.settings.is_reachable = false;
-    std::vector<MessageId> ids;
+    std::vector<MessageId> ids(close_count);
     for (int index = 0; index < close_count; ++index)
-      ids.push_back(send_close(std::to_string(100 * close_count + index)));
+      ids[index] = send_close(std::to_string(100 * close_count + index));
     pump.restart_node();
     path.settings.is_reachable = true;
     run_for(2min);
