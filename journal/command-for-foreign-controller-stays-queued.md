@@ -6,13 +6,16 @@
 
 **Cause.** A pump learns a controller's pump from its first report, and took each unheard controller for its own unless a [loan had ended](borrower-keeps-commands.md).
 
-**Fix.** An unheard controller counts as moved away once another pump's summary shows that it has confirmed the present state there. Its queued commands are `refused`, and new ones
-get `invalid_destination`. A controller that the site list or the table assigns to this pump is exempt, so a stolen pump cannot claim it.
+**Fix.** An unheard controller counts as moved away once the site list and the table assign it elsewhere, and another pump's summary shows that it has confirmed the present state there. Its queued commands are `refused`, and new ones
+get `invalid_destination`.
 
-**Rejected.** Refusing by the site list alone. The daemon reads it only at its start, and an outdated one would fail the commands of an own controller.
+**Rejected.** Refusing by the site list alone. An outdated one would fail the commands of an own controller.
 
-**What no pump can know.** A controller that no reachable pump has heard in the present state looks like an own one that is switched off, so its commands wait until then.
+**Regression.** An independent test of the fix gave a controller to another pump by its identity file, and copied the new `sites.json` without restarting the daemon. The new pump failed its
+commands until it had heard it, because the former pump's summary never ages. The daemon now reads a changed list before the next command, and the summary alone no longer counts.
 
-**Cost.** A command no longer waits for a controller's new identity file, unless the new pump's daemon has started with the new `sites.json`.
+**Open.** Without a site list, the command still stays queued (the expected failure of `test_commands_fail_once_the_other_pump_reports_the_controller`). The failed attempt is the regression above. A controller that no reachable pump has heard in the present state looks like an own one that is switched off, so its commands wait until then.
+
+**Cost.** A command no longer waits for a controller's new identity file, if the new pump's daemon has an outdated `sites.json`. One `stat` for each command, and the first after a change waits for the list to load.
 
 **Tests.** `tests/blackbox/test_foreign_controllers.py`.

@@ -14,6 +14,7 @@ fails, it puts the old bytes back and does not start: a header that only the pag
 **Rejected.** Renaming a log whose generation is too high for a backup. That misses the first generation, and one wrong verdict loses readings.
 
 **Limit.** A directory that an earlier version has left with a backup's header and a log with data is converted only by a start without a reader, or after a clean stop.
+Beside a foreign log with data, a reader that keeps the file open still makes the start fail with "database is locked", and nothing is lost. It holds the old log's index, so it must end first.
 
 **Cost.** None.
 

@@ -1,6 +1,7 @@
 #include "daemon/farm_records.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "host/site_list.h"
 
@@ -34,6 +35,19 @@ FarmRecords load_farm_records(const std::filesystem::path& path, const RootPubli
   if (list) return std::move(list->records);
   spdlog::warn("{}", list.error().message);
   return {};
+}
+
+FarmRecords SiteListWatcher::load_changed_records() {
+  const FileVersion version = read_version();
+  if (std::exchange(version_, version) == version) return {};
+  return load_farm_records(path_, root_key_);
+}
+
+SiteListWatcher::FileVersion SiteListWatcher::read_version() const {
+  struct stat file {};
+  if (::stat(path_.c_str(), &file) != 0) return {};
+  return {static_cast<std::int64_t>(file.st_ino), file.st_size, file.st_ctim.tv_sec,
+          file.st_ctim.tv_nsec};
 }
 
 }  // namespace fieldmesh::daemon

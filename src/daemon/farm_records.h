@@ -10,4 +10,24 @@ namespace fieldmesh::daemon {
 /// network's, because a pump must start without one.
 FarmRecords load_farm_records(const std::filesystem::path& path, const RootPublicKey& root_key);
 
+/// Detects the changes of a site list file, from its construction on.
+class SiteListWatcher {
+ public:
+  SiteListWatcher(std::filesystem::path path, const RootPublicKey& root_key)
+      : path_(std::move(path)), root_key_(root_key) {}
+
+  /// Returns empty records unless the file has changed since the last call, and is usable.
+  FarmRecords load_changed_records();
+
+ private:
+  /// The inode number, the size and the status change time.
+  using FileVersion = std::array<std::int64_t, 4>;
+
+  FileVersion read_version() const;
+
+  std::filesystem::path path_;
+  RootPublicKey root_key_;
+  FileVersion version_ = read_version();
+};
+
 }  // namespace fieldmesh::daemon

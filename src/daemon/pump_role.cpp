@@ -88,9 +88,10 @@ class ExpiryConverter final : public WallClock {
 class PumpRole final : public NodeRole {
  public:
   PumpRole(const RoleContext& context, station::Database database, bool is_replaced,
-           FarmRecords records, SteadyTime started_at)
+           FarmRecords records, SiteListWatcher site_list, SteadyTime started_at)
       : id_(context.identity.get_id()),
         directory_(context.directory),
+        site_list_(std::move(site_list)),
         command_mark_(directory_),
         order_(started_at),
         store_(std::move(database), wall_clock_),
@@ -174,6 +175,7 @@ class PumpRole final : public NodeRole {
   }
 
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
+    if (is_batched_method(method)) update_listed_pumps();
     if (method == "send") return send_message(request);
     if (method == "valve_open") return open_valve(request);
     // Commands keep their order, so a late close cannot cancel a newer open.
@@ -192,6 +194,12 @@ class PumpRole final : public NodeRole {
   }
 
  private:
+  void update_listed_pumps() {
+    FarmRecords records = site_list_.load_changed_records();
+    if (!records.provisioned_pumps.empty())
+      node_.update_listed_pumps(std::move(records.provisioned_pumps));
+  }
+
   void save_command_mark() {
     if (!is_replacement_pending_ && store_.take_command_change())
       try_store_access([this] { command_mark_.save_mark(store_.query_command_mark()); });
@@ -501,6 +509,7 @@ class PumpRole final : public NodeRole {
 
   NodeId id_;
   DataDirectory& directory_;
+  SiteListWatcher site_list_;
   /// That of the last detect_succession().
   Epoch checked_epoch_{};
   /// The database is replaced, and what follows from that is not committed yet.
@@ -526,9 +535,10 @@ Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context,
   FIELDMESH_TRY_ASSIGN(station::Database database,
                        station::open_station_database(context.directory.get_database_path()));
   context.directory.upgrade_manifest();
+  SiteListWatcher site_list(site_list_path, context.identity.root_key);
   return std::make_unique<PumpRole>(context, std::move(database), is_replaced,
                                     load_farm_records(site_list_path, context.identity.root_key),
-                                    started_at);
+                                    std::move(site_list), started_at);
 }
 
 }  // namespace fieldmesh::daemon

@@ -26,6 +26,9 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
   void set_listed_pumps(const std::map<NodeId, NodeId>& pumps) {
     get_transport().set_listed_pumps(pumps);
   }
+  void update_listed_pumps(std::map<NodeId, NodeId> pumps) {
+    get_transport().update_listed_pumps(std::move(pumps));
+  }
 
   /// As send_message(), but the message is durable, with `request_id`, only once
   /// CommandBatch::await_commit() says so.

@@ -313,9 +313,9 @@ bool PumpTransport::is_reported_elsewhere(NodeId controller) const {
   const auto leads_here = [&](NodeId pump_id) {
     return context_.revocations.resolve_pump(controller, pump_id) == own_id;
   };
-  // A stolen pump must not be able to claim a controller that this one has borrowed.
-  if (const auto listed = listed_pumps_.find(controller);
-      listed != listed_pumps_.end() && leads_here(listed->second)) {
+  // A summary alone may be outdated by a new identity file, or come from a stolen pump.
+  if (const auto listed = latest_listed_pumps_.find(controller);
+      listed == latest_listed_pumps_.end() || leads_here(listed->second)) {
     return false;
   }
   return std::ranges::any_of(summaries_.list_reports(), [&](const PumpReport* report) {

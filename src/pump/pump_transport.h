@@ -53,8 +53,13 @@ class PumpTransport {
   void handle_restore();
   /// Takes FarmRecords::provisioned_pumps, which stand in until each controller's first report.
   void set_listed_pumps(const std::map<NodeId, NodeId>& pumps) {
-    listed_pumps_ = pumps;
+    listed_pumps_ = latest_listed_pumps_ = pumps;
     disk_losses_.check_controllers();
+  }
+  /// Takes those of a site list that has changed since the start. They only decide whether
+  /// another pump's report of an unheard controller counts.
+  void update_listed_pumps(std::map<NodeId, NodeId> pumps) {
+    latest_listed_pumps_ = std::move(pumps);
   }
   [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
                                                                 ByteView payload,
@@ -112,7 +117,7 @@ class PumpTransport {
   /// list may be outdated, so it never causes a refusal.
   NodeId get_assumed_pump(NodeId controller) const;
   /// True if this pump has never heard `controller`, which has confirmed the present state to
-  /// another pump, and neither the site list nor the table assigns it to this one.
+  /// another pump, and the site list and the table assign it to another one too.
   bool is_reported_elsewhere(NodeId controller) const;
   /// Applies the moves that the pump can attribute to `controller` once it knows its identity's
   /// pump.
@@ -151,6 +156,7 @@ class PumpTransport {
       {store_.load_heard_devices(), std::bind_front(&GroupCommit::stage_heard_device, &writes_)}};
   std::map<NodeId, PumpSession> sessions_;
   std::map<NodeId, NodeId> listed_pumps_;
+  std::map<NodeId, NodeId> latest_listed_pumps_;
   DiskLossTracker disk_losses_{context_, writes_, quarantine_, sessions_, listed_pumps_};
   /// Newest first.
   std::deque<RevocationState> recent_states_;

@@ -1,26 +1,44 @@
 """Commands on a pump's local socket for a controller of another pump."""
 
 import shutil
+import time
 
+import pytest
 import test_moves
+from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import LEAF, PUMP, RELAY, wait_until
 from test_moves import OLD_PUMP, ROSTER
 
 provisioned_network = test_moves.provisioned_network
 
+# For the other pump to report a confirmation that has followed its first summary.
+SUMMARY_DELAY_S = 5
 
+
+@pytest.mark.parametrize(
+    "has_site_list",
+    [True, pytest.param(False, marks=mark_known_issue("a summary alone may be outdated"))],
+)
 def test_commands_fail_once_the_other_pump_reports_the_controller(
-    local_mesh, run_fieldmesh, run_on_node
+    local_mesh, run_fieldmesh, run_on_node, has_site_list
 ):
     def list_states():
         commands = pump.call_method("valve_status", controller=RELAY)["commands"]
         return [command["state"] for command in commands]
 
+    if has_site_list:
+        local_mesh.get_data_directory(PUMP).mkdir()
+        shutil.copy("identities/sites.json", local_mesh.get_data_directory(PUMP))
     local_mesh.start_nodes(PUMP)
     pump = local_mesh.connect_client(PUMP)
     message_id = pump.send_message(b"misdirected", RELAY)
     pump.call_method("valve_open", controller=RELAY, duration_s=600)
     local_mesh.start_nodes(RELAY, LEAF, OLD_PUMP)
+    if not has_site_list:
+        wait_until(lambda: [RELAY, OLD_PUMP] in pump.call_method("heard_devices")["devices"])
+        time.sleep(SUMMARY_DELAY_S)
+        if list_states() == ["queued"]:
+            raise KnownIssueError("the open stays queued")
     wait_until(lambda: list_states() == ["refused"], timeout_s=50)
     result = pump.call_method("await", destination=RELAY, message_id=message_id)
     assert result == {"state": "failed", "delivery": "none"}
@@ -32,19 +50,24 @@ def test_commands_fail_once_the_other_pump_reports_the_controller(
     assert local_mesh.connect_client(RELAY).read_inbox() == [b"borrowed"]
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_listed_controller_keeps_commands_until_it_has_its_new_identity(
-    local_mesh, run_fieldmesh, tmp_path
+    local_mesh, run_fieldmesh, tmp_path, is_restarted
 ):
-    local_mesh.start_nodes(RELAY, LEAF, OLD_PUMP)
+    local_mesh.get_data_directory(PUMP).mkdir()
+    shutil.copy("identities/sites.json", local_mesh.get_data_directory(PUMP))
+    local_mesh.start_nodes(PUMP, RELAY, LEAF, OLD_PUMP)
     roster = ROSTER.replace(f"180,0,{OLD_PUMP}", f"180,0,{PUMP}")
     (tmp_path / "new_roster.csv").write_text(roster)
     run_fieldmesh("provision", "new_roster.csv")
-    local_mesh.get_data_directory(PUMP).mkdir()
     shutil.copy("identities/sites.json", local_mesh.get_data_directory(PUMP))
-    local_mesh.start_nodes(PUMP)
+    if is_restarted:
+        local_mesh.stop_node(PUMP)
+        local_mesh.start_nodes(PUMP)
     pump = local_mesh.connect_client(PUMP)
     message_id = pump.send_message(b"waiting", RELAY)
     wait_until(lambda: [RELAY, OLD_PUMP] in pump.call_method("heard_devices")["devices"])
+    time.sleep(SUMMARY_DELAY_S)
     pump.send_message(b"accepted", RELAY)
     local_mesh.stop_node(RELAY)
     local_mesh.start_nodes(RELAY)

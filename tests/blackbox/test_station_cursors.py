@@ -8,6 +8,7 @@ import time
 
 import pytest
 from faulty_disk import FaultyDisk
+from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import LEAF, PUMP, RELAY, THIEF, find_free_port, wait_until
 from test_station_data import parse_csv, start_export
 
@@ -342,3 +343,21 @@ def test_restart_before_the_first_refill_skips_nothing(local_mesh, station, tmp_
     expected = ["new 1", "new 2", *["saved"] * (not is_image), "lost 1", "lost 2", "last"]
     rows = parse_csv(station.run_command("export", "--after", cursor).stdout)
     assert [row[6] for row in rows] == expected
+
+
+@mark_known_issue("the refill looks like a late one for the restore of the copy")
+def test_copy_before_the_first_refill_skips_nothing(local_mesh, station, tmp_path):
+    station.deliver_readings(b"lost")
+    cursor = parse_csv(station.run_command("export").stdout)[-1][0]
+    for node_id in (RELAY, PUMP):
+        local_mesh.stop_node(node_id, signal.SIGTERM)
+    shutil.rmtree(station.directory)
+    local_mesh.start_nodes(PUMP, THIEF)
+    station.deliver_readings(b"new", source=THIEF)
+    station.run_command("backup", tmp_path / "backup")
+    restore_pump(station, tmp_path / "backup", "restored directory")
+    local_mesh.start_nodes(RELAY)
+    station.deliver_readings(b"last")
+    rows = parse_csv(station.run_command("export", "--after", cursor).stdout)
+    if "new" not in [row[6] for row in rows]:
+        raise KnownIssueError("the reading from before the copy is skipped")
