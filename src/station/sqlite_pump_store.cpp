@@ -230,7 +230,12 @@ InboxCursor SqlitePumpStore::find_earliest_loss(NodeId source) const try {
   const auto next_boot = boot_cursors_.lower_bound(last_sent);
   if (next_boot == boot_cursors_.end()) return initial_cursor_;
   // The boots before the first one are unknown.
-  return std::min(next_boot == boot_cursors_.begin() ? last_sent : *next_boot, initial_cursor_);
+  const InboxCursor earliest = next_boot == boot_cursors_.begin() ? last_sent : *next_boot;
+  // The messages of version 0.2.0 precede the first clock run, and keep their cursors: a controller
+  // that is upgraded with a new identity file refills its former pump's messages.
+  const auto upgrade_cursor = database_.query_integer<InboxCursor>(
+      "SELECT coalesce(min(first_cursor) - 1, ?) FROM clock_runs", initial_cursor_);
+  return std::min(std::max(earliest, upgrade_cursor), initial_cursor_);
 } catch (const DatabaseError&) {
   return initial_cursor_;
 }

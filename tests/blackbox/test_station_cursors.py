@@ -361,3 +361,17 @@ def test_copy_before_the_first_refill_skips_nothing(local_mesh, station, tmp_pat
     rows = parse_csv(station.run_command("export", "--after", cursor).stdout)
     if "new" not in [row[6] for row in rows]:
         raise KnownIssueError("the reading from before the copy is skipped")
+
+
+def test_refill_keeps_the_cursors_from_before_an_upgrade(local_mesh, station):
+    local_mesh.start_nodes(THIEF)
+    station.deliver_readings(b"refilled", source=THIEF)
+    for node_id in (RELAY, THIEF, PUMP):
+        local_mesh.stop_node(node_id, signal.SIGTERM)
+    shutil.rmtree(station.directory)
+    local_mesh.start_nodes(PUMP)
+    station.insert_old_readings(10)  # As those of version 0.2.0, they are in no clock run.
+    local_mesh.start_nodes(THIEF)
+    station.deliver_readings(b"last", source=THIEF)
+    rows = parse_csv(station.run_command("export", "--after=10").stdout)
+    assert [row[6] for row in rows] == ["refilled", "last"]
