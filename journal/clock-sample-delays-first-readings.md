@@ -14,10 +14,10 @@ answer to the stream request, which takes 40 to 50 s on a congested strip. The t
 | Also without its wait, so with wrong send times | 961 |
 | Failed attempt: a bound from the first hello, if the handshake is within 3 s of the route estimate | 1,776 |
 | Failed attempt: also no wait for the last repeated request | 1,810 |
-| The fix | 973 |
+| Undone: a bound from any handshake within four route estimates | 973 |
 
-**Fix.** The hello is a second clock sample. The reply has the pump's time, and now echoes a random token of the copy that it was made for, so lost copies add no error.
-If that round trip is within four route estimates, the request carries the resulting upper bound of the origin, and readings follow at once.
+**Partial fix.** The hello is a second clock sample. The reply has the pump's time, and now echoes a random token of the copy that it was made for, so lost copies add no error.
+If that round trip is within the route estimate, the request carries the resulting upper bound of the origin, and readings follow at once.
 The pump takes the earlier of the bound and the request's sample. A round trip separates the two, so one pause cannot delay both. Any slower handshake keeps the wait.
 A handshake whose first hellos were lost now also yields an origin.
 
@@ -29,11 +29,14 @@ A handshake whose first hellos were lost now also yields an origin.
 - A time or an index in place of the token: a relay could name a later copy, and so make send times too early.
 - No send time for the first readings: it loses what a second sample can keep.
 
-**Result on fresh seeds.** On 19 strips at 10% or 20% loss, late messages fell from 653 to 333 and the median latency by 20 ± 8%. Six fail in either build, so [the issue](late-messages-on-strips.md) stays.
+**Undone.** The first version accepted four route estimates, which covers a congested strip. An independent test of it stalled the pump over the hello and again over the
+request, and `sent_us` was 11.5 s late at 24 hops. A wrong time is worse than a late message, so congested strips wait again, and keep most of the cost.
+
+**Result of that version on fresh seeds.** On 19 strips at 10% or 20% loss, late messages fell from 653 to 333 and the median latency by 20 ± 8%. Six fail in either build, so [the issue](late-messages-on-strips.md) stays.
 Of 200 other scenarios, one failed before and two fail now. The new one, the overloaded field 8810198, fails with one of 8 radio seeds in either build. 100 scenarios with moves pass in both.
 
-**Cost.** 3 bytes in each hello and reply, and about 300 bytes of RAM. If separate faults delay both the hello and the request, send times can be late by the shorter delay, up to four route estimates.
-Before, that took three delayed requests.
+**Cost.** 3 bytes in each hello and reply, and about 300 bytes of RAM. If separate faults delay both the hello and the request, send times can be late by the shorter delay, up to one route estimate,
+as after a request that is delayed by that much.
 
-**Tests.** `tests/transport/send_time_test.cpp`: `ReadingsFollowTheRequestAtOnceOnACongestedLongRoute` and `HelloDatesTheReadingsThatFollowADelayedRequestOnALongRoute` fail without the fix.
-`IgnoresADelayedHelloAndADelayedRequestOnALongRoute` and `ReplyDatesTheAnsweredHelloOrElseTheFirst` guard its limits.
+**Tests.** `tests/transport/send_time_test.cpp`: `ReadingsFollowTheRequestAtOnceOnALongRoute` and `HelloDatesTheReadingsThatFollowADelayedRequestOnALongRoute` fail without the fix.
+`IgnoresADelayedHelloAndADelayedRequestOnALongRoute` fails with the first version, and `ReplyDatesTheAnsweredHelloOrElseTheFirst` checks the token.

@@ -47,8 +47,8 @@ from 488 to 376, but the same four failed. The longer timeouts also delay the re
 | A new boot tag closes a session that the pump has not confirmed | The tag took 50 s to cross the strip, as long as the reject. |
 | In yards: the pump's first sample has no limit, and its timeout is at least four channel delays | More late messages |
 
-**A regression, fixed.** [The check of a clock sample](clock-sample-delays-first-readings.md) had doubled the late messages. With its fix, 6 of 19 fresh strips at 10% or 20% loss
-still have some: 8800057, 8802789, 8805063, 8806141, 8806279 and 8806450. They were not traced.
+**A regression, kept.** [The check of a clock sample](clock-sample-delays-first-readings.md) doubles the late messages of congested strips. With or without it, 6 of 19 fresh strips at 10% or 20% loss
+have some: 8800057, 8802789, 8805063, 8806141, 8806279 and 8806450. They were not traced.
 
 **Fresh seeds.** These failed at `cb01635`, among the first 3,500 from 3,000,000:
 

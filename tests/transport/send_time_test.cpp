@@ -143,18 +143,18 @@ TEST_F(SendTimeTest, IgnoresADelayedRequestThatPrecedesTheBacklog) {
   expect_send_times();
 }
 
-TEST_F(SendTimeTest, ReadingsFollowTheRequestAtOnceOnACongestedLongRoute) {
+TEST_F(SendTimeTest, ReadingsFollowTheRequestAtOnceOnALongRoute) {
   start_on_long_route(4);
-  path.settings.latency = 15s;
+  path.settings.latency = 4s;
   run_until_sent(SegmentType::kUpControl);
-  run_for(16s);
+  run_for(5s);
   EXPECT_EQ(pump.read_messages().size(), 4U);
 }
 
 TEST_F(SendTimeTest, HelloDatesTheReadingsThatFollowADelayedRequestOnALongRoute) {
   start_on_long_route(10);
   run_until_sent(SegmentType::kHello);
-  path.settings.latency = 10s;
+  path.settings.latency = 5s;
   run_until_sent(SegmentType::kUpControl);
   pump.is_paused = true;
   run_for(1min);
@@ -164,15 +164,18 @@ TEST_F(SendTimeTest, HelloDatesTheReadingsThatFollowADelayedRequestOnALongRoute)
 }
 
 TEST_F(SendTimeTest, IgnoresADelayedHelloAndADelayedRequestOnALongRoute) {
-  start_on_long_route(10);
-  pump.is_paused = true;
-  run_for(2min);
-  pump.is_paused = false;
-  run_until_sent(SegmentType::kUpControl);
-  pump.is_paused = true;
-  run_for(1min);
-  pump.is_paused = false;
-  expect_send_times();
+  for (const Duration pause : {15s, 35s, 120s}) {
+    start_on_long_route(10);
+    pump.is_paused = true;
+    run_until_sent(SegmentType::kHello);
+    run_for(pause);
+    pump.is_paused = false;
+    run_until_sent(SegmentType::kUpControl);
+    pump.is_paused = true;
+    run_for(1min);
+    pump.is_paused = false;
+    expect_send_times();
+  }
 }
 
 TEST_F(SendTimeTest, ReplyDatesTheAnsweredHelloOrElseTheFirst) {

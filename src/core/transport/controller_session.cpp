@@ -14,8 +14,6 @@ constexpr int kFirstPromotionFactor = 2;
 constexpr unsigned kPromptPromotionCount = 3;
 /// Enough for a reject, a handshake and a stream request.
 constexpr Duration kExpediteTime = 6s;
-/// While all its controllers open sessions, a route takes up to this many times its estimate.
-constexpr int kMaxCongestionFactor = 4;
 
 /// Assumes a field that is filled in every direction.
 std::int64_t estimate_nearer_count(const TransportContext& context) {
@@ -110,8 +108,7 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
   earliest_hello_ =
       now + compute_backoff(kMinSessionInterval, short_session_count_++, kMaxSessionInterval);
   hello_sent_at_ = result->hello_sent_at;
-  if (now - hello_sent_at_ <=
-      kMaxCongestionFactor * context_.network.estimate_round_trip(context_.pump_id)) {
+  if (now - hello_sent_at_ <= context_.network.estimate_round_trip(context_.pump_id)) {
     origin_bound_ =
         to_pump_time(to_unix_time(result->offer.time) - hello_sent_at_.time_since_epoch());
   }

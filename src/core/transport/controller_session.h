@@ -66,7 +66,7 @@ class ControllerSession {
   /// handshake was too slow to tell.
   std::optional<PumpTime> estimate_clock_origin(const SessionOffer& offer) const;
   /// The latest possible StreamClock::origin, which is late by the transit of a hello. It is
-  /// unknown until a handshake has been no slower than congestion explains on its route.
+  /// unknown until a handshake has been no slower than the route estimate.
   PumpTime get_origin_bound() const { return origin_bound_; }
   /// Closes the session if `segment` quotes a recent segment of it.
   void handle_reject(ByteView segment);
