@@ -19,3 +19,4 @@ Beside a foreign log with data, a reader that keeps the file open still makes th
 **Cost.** None.
 
 **Tests.** `test_restore_after_a_crash_follows_one_beside_a_reader` and `test_disk_fault_at_the_first_start_of_a_restore_loses_nothing`.
+The expected failure is `test_restore_after_a_crash_starts_beside_an_idle_reader`; there was no time to try a fix.

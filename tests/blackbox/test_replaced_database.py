@@ -10,6 +10,7 @@ from contextlib import closing
 
 import pytest
 from faulty_disk import FaultyDisk
+from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import LEAF, PUMP, RELAY, TIMEOUT_S, wait_until
 from test_station_data import parse_csv
 
@@ -287,6 +288,24 @@ def test_restore_after_a_crash_follows_one_beside_a_reader(station, tmp_path, is
     station.mesh.start_nodes(RELAY)
     station.deliver_readings(b"third")
     assert export_payloads(station) == ["first", "second", "third"]
+
+
+@mark_known_issue("the reader holds the index of the replaced log")
+def test_restore_after_a_crash_starts_beside_an_idle_reader(station, tmp_path):
+    station.deliver_readings(b"first")
+    station.run_command("backup", tmp_path / "backup")
+    station.deliver_readings(b"second")
+    with open_reader(station):
+        station.mesh.stop_node(PUMP)
+        subprocess.run(["cp", tmp_path / "backup/station.db", station.directory], check=True)
+        result = subprocess.run(
+            ["timeout", "30", *map(str, station.mesh.get_daemon_command(PUMP))],
+            capture_output=True,
+            text=True,
+        )
+    if "database is locked" in result.stderr:
+        raise KnownIssueError(result.stderr)
+    assert result.returncode == 124, "the daemon must run until the timeout"
 
 
 @pytest.mark.parametrize("has_reader", [False, True])
