@@ -6,6 +6,8 @@
 
 **Fix.** It forgets the borrower only at a request or query under that state. A request that announces a revoked pump's messages counts as the start of an audit.
 
-**Cost.** If the revoked pump has had no reading of the controller, no audit follows. A new disk before the next session then raises `readings_unverified`.
+**Regression.** If the revoked pump has had no reading of the controller, no audit follows. An independent test showed that the doubt then stayed, and that a later theft raised `readings_lost`.
+It now also ends once the controller has been heard under that state for 30 s (`RevokedLenderWithoutReadingsLeavesNoDoubtForALaterRevocation`).
+A silent loss remains only if every query of those 30 s is lost while other segments arrive, and the disk is lost before the next one.
 
 **Test.** `ReadingThatOvertakesTheAuditOfARevokedBorrowerKeepsTheGap`, `RequestThatAnnouncesTheReadingsOfARevokedBorrowerLeavesAGap`.

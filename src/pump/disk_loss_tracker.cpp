@@ -32,8 +32,14 @@ void DiskLossTracker::handle_contact(PumpSession& session) {
     const PumpTime earliest =
         is_rollback ? std::min(started_at_, std::max(window_begin, get_successor(last_seen_at)))
                     : window_begin;
+    // A restore explains the missing record of a borrowed controller.
+    const NodeId provisioned_id = session.get_record()->report.provisioned_pump_id;
+    const bool may_precede_backup =
+        !is_rollback && (provisioned_id == context_.identity.get_id() ||
+                         context_.revocations.is_revoked(provisioned_id));
     for (auto& [controller, other] : sessions_) {
       other.verify_contact_before(earliest);
+      if (may_precede_backup) other.include_restored_contact();
       // `session` may have been heard before the restart, and only the audit after it is a proof.
       if (is_rollback) other.handle_rollback(std::min(started_at_, window_begin));
     }

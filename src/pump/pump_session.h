@@ -47,6 +47,9 @@ class PumpSession {
   void verify_contact_before(PumpTime time) {
     if (record_) receiver_.verify_contact_before(time, *record_);
   }
+  void include_restored_contact() {
+    if (record_) receiver_.include_restored_contact(*record_);
+  }
   void check_uncounted_losses(DiskLossScope scope) {
     if (record_) receiver_.check_uncounted_losses(scope, *record_);
   }

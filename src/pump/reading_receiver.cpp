@@ -10,6 +10,8 @@ namespace {
 
 /// Retries and further evidence within this time add no gap without a count.
 constexpr std::chrono::days kMinUncountedGapInterval{1};
+/// A controller that is heard under a state for this long without a query has no audit to start.
+constexpr Duration kAuditTimeout = 30s;
 
 bool are_within(PumpTime first, PumpTime second, Duration distance) {
   return first != PumpTime{} && second != PumpTime{} &&
@@ -155,10 +157,15 @@ void ReadingReceiver::record_disk_loss(ControllerRecord& record) {
 }
 
 void ReadingReceiver::verify_contact_before(PumpTime time, ControllerRecord& record) {
-  if (record.losses.unverified_at == PumpTime{}) return;
-  if (record.losses.unverified_at < time) record.losses.unverified_at = {};
-  record.losses.is_contact_restored = false;
+  if (record.losses.unverified_at == PumpTime{} || record.losses.unverified_at >= time) return;
+  record.losses.unverified_at = {};
   writes_.stage_controller(controller_, record);
+}
+
+void ReadingReceiver::include_restored_contact(ControllerRecord& record) {
+  if (!record.losses.is_contact_restored || record.losses.unverified_at == PumpTime{}) return;
+  record.losses.unverified_at = {};
+  stage_unverified_gap(record);  // The restore alone may explain the missing record.
 }
 
 void ReadingReceiver::check_uncounted_losses(DiskLossScope scope, ControllerRecord& record) {
@@ -229,8 +236,13 @@ void ReadingReceiver::track_other_pumps(DiskLossScope scope, ControllerRecord& r
     is_changed |= record.losses.orphan_pump_ids.erase(provisioned_id) > 0;
   // A disk that knows of the revocation names that pump's messages in its audit. A reading under
   // the new state may overtake that.
+  const StateDigest& digest = revocations.get_state().digest;
+  if (record.state_digest != first_contact_.digest)
+    first_contact_ = {record.state_digest, record.last_seen_at};
+  const bool is_audit_overdue =
+      record.state_digest == digest && record.last_seen_at - first_contact_.time >= kAuditTimeout;
   const bool is_audited =
-      disk_state_digest_ == revocations.get_state().digest && !record.losses.is_restored;
+      (disk_state_digest_ == digest || is_audit_overdue) && !record.losses.is_restored;
   if (is_audited)
     is_changed |= std::erase_if(ids, [&](NodeId id) { return may_be_revoked(id, scope); }) > 0;
   if (!is_own || is_audited)

@@ -47,9 +47,10 @@ class ReadingReceiver {
   void record_unknown_pump(ControllerRecord& record);
   /// Returns what the controller has shown since the last call.
   DiskLoss take_disk_loss() { return std::exchange(disk_loss_, DiskLoss::kNone); }
-  /// The pump's lost disk has no part in a first contact before `time`, and may have in a later
-  /// one.
+  /// The pump's lost disk has no part in a first contact before `time`.
   void verify_contact_before(PumpTime time, ControllerRecord& record);
+  /// The pump may have lost a disk before its backup too. See LossAccount::is_contact_restored.
+  void include_restored_contact(ControllerRecord& record);
   /// Reports a loss without a count if a pump may have lost messages of the controller's earlier
   /// disks: this one within `scope`, or another one by its revocation.
   void check_uncounted_losses(DiskLossScope scope, ControllerRecord& record);
@@ -88,6 +89,11 @@ class ReadingReceiver {
   struct OrderedMark {
     std::uint32_t boot_id = 0;
     MessageId id;
+  };
+
+  struct StateContact {
+    StateDigest digest{};
+    WallTime time{};
   };
 
   struct BufferedMessage {
@@ -142,6 +148,8 @@ class ReadingReceiver {
   std::optional<Epoch> copy_epoch_;
   /// The state of the last request or query in this boot.
   std::optional<StateDigest> disk_state_digest_;
+  /// The first contact under ControllerRecord::state_digest that this boot knows of.
+  StateContact first_contact_;
   /// This boot has set LossAccount::is_revoked, which it does before handle_restore().
   bool is_revocation_new_ = false;
   /// This boot has created the record.

@@ -616,11 +616,22 @@ TEST_F(UncountedGapTest, ReadingThatOvertakesTheAuditOfARevokedBorrowerKeepsTheG
     return datagram.has_type(SegmentType::kUpControl);
   };
   revoke_pump(borrower);
-  deliver_readings(1);
+  controller.send_messages(1);
+  run_for(20s);
   ASSERT_EQ(read_sorted_numbers(pump), make_numbers(5, 7));
   replace_disk(controller);
   path.settings = {};
   expect_unverified_gap(pump);
+}
+
+TEST_F(UncountedGapTest, RevokedLenderWithoutReadingsLeavesNoDoubtForALaterRevocation) {
+  move_controller(borrower);
+  deliver_readings(1);
+  revoke_pump(pump);
+  deliver_readings(1);
+  deliver_readings(1);
+  revoke_id(kControllerId);
+  expect_no_gap();
 }
 
 TEST_F(UncountedGapTest, InterruptedAuditAfterACompleteTransferIsUnverified) {
@@ -856,10 +867,11 @@ TEST_F(UncountedGapTest, RestoreKeepsTheDoubtOfAFirstContactForALaterProof) {
   constexpr NodeId kEmptiedId{40};
   deliver_readings(1);
   // The emptied pump has only heard another controller, which has an empty disk.
-  ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
-  row.id = kEmptiedId;
+  ControllerRecord record = parse_controller_row(pump.disk.pump_store.load_controllers().at(0));
+  record.losses.disk.copy_begin = SequenceNumber{1};  // It has been copied since.
   Disk backup;
-  ASSERT_TRUE(backup.pump_store.commit_batch({.controllers = {row}}));
+  ASSERT_TRUE(
+      backup.pump_store.commit_batch({.controllers = {encode_controller_row(kEmptiedId, record)}}));
   path.settings.is_reachable = false;
   restore_pump(pump, backup);
   expect_no_gap();
@@ -867,6 +879,18 @@ TEST_F(UncountedGapTest, RestoreKeepsTheDoubtOfAFirstContactForALaterProof) {
   expect_no_gap();
   path.settings = {};
   expect_unverified_gap(pump, kEmptiedId);
+}
+
+TEST_F(UncountedGapTest, LoanAfterTheBackupRaisesNoGapForAnotherNewController) {
+  ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
+  row.id = NodeId{40};
+  Disk backup;
+  ASSERT_TRUE(backup.pump_store.commit_batch({.controllers = {row}}));
+  move_controller(borrower);
+  deliver_readings(5);
+  restore_pump(borrower, backup);
+  expect_no_gap();
+  EXPECT_EQ(read_sorted_numbers(borrower), make_numbers(0, 5));
 }
 
 // A known issue: see journal/restore-forgets-first-contact.md.
