@@ -12,4 +12,7 @@ the same gap as without a record.
 
 **Cost.** A byte in the row. The gap is also stored if an earlier successor has all the readings, which this pump cannot know.
 
-**Test.** `FormerBorrowerThatSucceedsTheLenderReportsAnEmptyDisk`, `FormerBorrowerThatSucceedsTheLenderReportsARevokedController`.
+**A similar case,** seed 24556: a restored copy audited an emptied former borrower before the lender had named that pump to it. The borrower took it for a first loan, and stored no gap for
+the original's later readings. It now stores one if the first query from a restored copy names messages that it has acknowledged.
+
+**Test.** `EmptiedFormerBorrowerReportsARestoredCopyThatNoLenderHasInformed`, `FormerBorrowerThatSucceedsTheLenderReportsAnEmptyDisk`, `FormerBorrowerThatSucceedsTheLenderReportsARevokedController`.

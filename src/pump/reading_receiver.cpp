@@ -66,6 +66,7 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
   const bool is_other_copy = !record.losses.is_same_copy(disk);
   const bool has_missed_disk = std::exchange(record.losses.is_restored, false) && is_other_copy;
   is_record_new_ |= is_first_contact;
+  is_first_contact_unlikely_ |= is_first_contact && coverage == OrphanCoverage::kUnlikely;
   disk_state_digest_ = record.state_digest;
   if (is_other_copy && !is_first_disk && coverage != OrphanCoverage::kComplete)
     record_unheard_change(record);
@@ -382,6 +383,12 @@ void ReadingReceiver::handle_query(const BackfillQuery& query, const StreamClock
   if (query.is_orphan && query.get_range() == kUnverifiedOrphans &&
       losses.orphans.count_missing(kUnverifiedOrphans) > 0) {
     stage_unverified_gap(record);
+  }
+  // A restored copy has messages of this pump, so its original may have sent further ones.
+  if (query.is_refill && !is_orphan_marker(query.get_range()) &&
+      losses.disk.copy_begin > SequenceNumber{} && losses.accounted.get_ranges().empty() &&
+      std::exchange(is_first_contact_unlikely_, false)) {
+    stage_uncounted_gap(record);
   }
   const std::size_t lost_count = losses.record_query(query);
   if (query.is_refill && query.first.sequence < query.end)

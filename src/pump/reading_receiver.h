@@ -154,6 +154,8 @@ class ReadingReceiver {
   bool is_revocation_new_ = false;
   /// This boot has created the record.
   bool is_record_new_ = false;
+  /// It has done so for a disk with OrphanCoverage::kUnlikely.
+  bool is_first_contact_unlikely_ = false;
   /// This boot has had a message or a DiskState from the controller.
   bool is_heard_ = false;
   DiskLoss disk_loss_ = DiskLoss::kNone;

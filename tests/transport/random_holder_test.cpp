@@ -254,15 +254,19 @@ class HolderCampaign : HolderTestbed {
       std::size_t copy_count = 0;
       for (Pump* node : pumps) copy_count += has_ever_stored(*node, number);
       undelivered_count += copy_count == 0 && corrupt_record_count_ > 0;
-      // See journal/reading-in-flight-at-a-move.md. A restored disk also repeats its readings.
-      if (!queued_at_a_move_.contains(number) && !earlier_disk_numbers_.contains(number))
-        copy_count = std::min<std::size_t>(copy_count, 1);
-      missing_count += copy_count - stored.contains(number);
-      // See journal/gap-on-two-successors.md.
       const auto is_revoked_holder = [number](Pump* node) {
         return is_revoked(*node) && has_ever_stored(*node, number);
       };
-      if (earlier_disk_numbers_.contains(number) && std::ranges::any_of(pumps, is_revoked_holder))
+      const std::size_t revoked_count = std::ranges::count_if(pumps, is_revoked_holder);
+      // See journal/reading-in-flight-at-a-move.md, which includes a revoked pump's readings on
+      // their way to a successor. A restored disk also repeats its readings.
+      const bool may_be_repeated = queued_at_a_move_.contains(number) || revoked_count > 0 ||
+                                   earlier_disk_numbers_.contains(number);
+      if (copy_count > 1)
+        copy_count = may_be_repeated ? std::max<std::size_t>(copy_count - revoked_count, 1) : 1;
+      missing_count += copy_count - stored.contains(number);
+      // See journal/gap-on-two-successors.md.
+      if (earlier_disk_numbers_.contains(number) && revoked_count > 0)
         missing_count += replaced_pumps_.size();
     }
     // See journal/gap-counts-unreadable-messages-of-another-pump.md.

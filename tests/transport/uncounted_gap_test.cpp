@@ -319,6 +319,18 @@ TEST_F(UncountedGapTest, EmptiedFormerBorrowerCountsTheReadingsOfALostController
   EXPECT_FALSE(has_uncounted_gap(borrower));
 }
 
+TEST_F(UncountedGapTest, EmptiedFormerBorrowerReportsARestoredCopyThatNoLenderHasInformed) {
+  lend_controller(3);
+  const Disk backup = controller.disk;
+  lend_controller(5);
+  replace_disk(pump);
+  replace_disk(controller, backup);
+  restore_pump(borrower, {});
+  run_for(1h);
+  ASSERT_EQ(read_sorted_numbers(borrower), make_numbers(0, 3));
+  expect_one_gap(borrower);
+}
+
 TEST_F(UncountedGapTest, EmptiedFormerBorrowerReportsAControllerThatIsEmptiedWithIt) {
   lend_controller(5);
   replace_disk(controller);
