@@ -8,11 +8,14 @@
 **Fix.** The controller's row says that it has been away since its last audit as this pump's own. If it returns from a revoked provisioned pump with a new disk, or is revoked, the pump stores
 the same gap as without a record.
 
+**Regression.** An independent test showed false gaps at a successor that lends its controllers. A move now counts only if the provisioned pump is unrevoked or not yet audited
+(`LoanOfASuccessorLeavesNoGapForItsPredecessor`).
+
 **Rejected.** Keeping the provisioned pump among a former borrower's other pumps would make every former borrower claim a loss for a revoked controller.
 
 **Cost.** A byte in the row. The gap is also stored if an earlier successor has all the readings, which this pump cannot know.
 
-**A similar case,** seed 24556: a restored copy audited an emptied former borrower before the lender had named that pump to it. The borrower took it for a first loan, and stored no gap for
+**A similar case.** Seed 24556 suggested it, but still fails, and is not traced. A restored copy audited an emptied former borrower before the lender had named that pump to it. The borrower took it for a first loan, and stored no gap for
 the original's later readings. It now stores one if the first query from a restored copy names messages that it has acknowledged.
 
 **Test.** `EmptiedFormerBorrowerReportsARestoredCopyThatNoLenderHasInformed`, `FormerBorrowerThatSucceedsTheLenderReportsAnEmptyDisk`, `FormerBorrowerThatSucceedsTheLenderReportsARevokedController`.

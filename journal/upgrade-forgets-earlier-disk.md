@@ -7,6 +7,8 @@
 **Fix.** One log has each sequence number once. At the first contact after the upgrade, the pump counts the messages whose numbers repeat or exceed the log, and sends that as one orphan range.
 The range has no real numbers, so a pump that is restored from before the upgrade credits all its messages to it. That count can be too small, but not too large.
 
+An independent test showed that a controller's copy of 0.2.0 trimmed that range as if it had real numbers (`OldCopyOfTheControllerKeepsTheRangeOfItsEarlierDisk`).
+
 **Rejected.** A range of unknown count would stay silent at a restored pump, and raise the alarm at each later restore with another controller disk.
 
 **Limit.** An earlier disk's readings go unnoticed if the present log has the same numbers, and has sent them to another pump or not yet at all.

@@ -9,6 +9,7 @@ A second successor that was restored from a backup of 0.2.0 raised `readings_unv
 
 A power loss in the upgraded controller's first start had the same effect, because only RAM knew that the id was the first. The copy history is now written after that id.
 
-**Cost.** A controller that is restored from a copy of 0.2.0 looks like one that is upgraded, so such a gap is only unverified.
+**Still open; no fix exists.** A controller that is restored from a copy of 0.2.0 looks like one that is upgraded. If its pump is emptied or restored from 0.2.0 too, every disk is the same as at a first upgrade,
+and the readings since have no gap (`KnownIssueOldCopiesOfBothNodesLeaveNoGap`). A later backup of the pump names another disk, and raises one (`OldCopyOfTheControllerIsReportedByAPumpWithANewBackup`).
 
 **Test.** `UpgradedLogOfADeviceThatWasInstalledDuringALoanIsNoRestoredCopy`, `PowerLossDuringTheUpgradeIsNoRestore`, `OldBackupOfASecondSuccessorLeavesNoGap`.

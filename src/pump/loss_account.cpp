@@ -288,7 +288,7 @@ void LossAccount::update_orphans(const DiskState& previous, SequenceNumber copie
     if (range.first.stream == make_account_key(previous)) orphans.add_range(range);
   }
   for (const MessageRange& range : std::vector(orphans.get_ranges())) {
-    if (is_orphan_marker(range)) continue;
+    if (is_orphan_marker(range) || is_of_disk(range, kUnnamedDisksId)) continue;
     // A log that is older than its id may have had any other id before.
     const bool may_be_same_log = range.first.stream == make_account_key(disk) ||
                                  (is_younger_than_log(disk.id) && disk.id != previous.id);

@@ -65,6 +65,8 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
   }
   const bool is_other_copy = !record.losses.is_same_copy(disk);
   const bool has_missed_disk = std::exchange(record.losses.is_restored, false) && is_other_copy;
+  // A copy from before the upgrade gets a new id, and states complete coverage.
+  const bool is_old_copy = !is_first_disk && is_history_unknown;
   is_record_new_ |= is_first_contact;
   is_first_contact_unlikely_ |= is_first_contact && coverage == OrphanCoverage::kUnlikely;
   disk_state_digest_ = record.state_digest;
@@ -89,7 +91,7 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
     if (record.losses.count_expected() > 0 || !record.losses.lost.get_ranges().empty())
       stage_uncounted_gap(record);
   }
-  if ((has_missed_disk && coverage != OrphanCoverage::kComplete) ||
+  if ((has_missed_disk && (coverage != OrphanCoverage::kComplete || is_old_copy)) ||
       (is_first_contact && coverage == OrphanCoverage::kIncomplete)) {
     stage_uncounted_gap(record);
   }
@@ -232,7 +234,9 @@ void ReadingReceiver::track_other_pumps(DiskLossScope scope, ControllerRecord& r
                     (is_own || other_id != provisioned_id) && !revocations.is_revoked(other_id) &&
                     ids.insert(other_id).second;
   // A provisioned pump concerns only the current one, and a new disk reports its later revocation.
-  if (!is_own) is_changed |= ids.erase(provisioned_id) > 0;
+  // A successor has audited its messages before it lends the controller.
+  if (!is_own && (ids.erase(provisioned_id) > 0 || !revocations.is_revoked(provisioned_id)))
+    is_changed |= !std::exchange(record.losses.was_moved_away, true);
   if (!revocations.is_revoked(provisioned_id))
     is_changed |= record.losses.orphan_pump_ids.erase(provisioned_id) > 0;
   // A disk that knows of the revocation names that pump's messages in its audit. A reading under
@@ -246,8 +250,7 @@ void ReadingReceiver::track_other_pumps(DiskLossScope scope, ControllerRecord& r
       (disk_state_digest_ == digest || is_audit_overdue) && !record.losses.is_restored;
   if (is_audited)
     is_changed |= std::erase_if(ids, [&](NodeId id) { return may_be_revoked(id, scope); }) > 0;
-  if (!is_own || is_audited)
-    is_changed |= std::exchange(record.losses.was_moved_away, !is_own) == is_own;
+  if (is_own && is_audited) is_changed |= std::exchange(record.losses.was_moved_away, false);
   if (is_changed) writes_.stage_controller(controller_, record);
 }
 

@@ -96,7 +96,8 @@ class HolderCampaign : HolderTestbed {
 
   void restart_random_pump() {
     Pump& node = *pumps[draw_index(pumps.size())];
-    // Only a controller's record stores that the host has noticed a lost disk.
+    // Only a controller's record stores that the host has noticed a lost disk. See
+    // journal/lost-readings-without-gap.md.
     if (emptied_pumps_.contains(&node) && node.disk.pump_store.load_controllers().empty())
       rolled_back_pumps_.insert(&node);
     node.restart_node();

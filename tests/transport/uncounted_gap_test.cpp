@@ -271,6 +271,20 @@ TEST_F(UncountedGapTest, FormerBorrowerThatHasAuditedTheLendersReadingsLeavesNoG
   expect_no_gap();
 }
 
+TEST_F(UncountedGapTest, LoanOfASuccessorLeavesNoGapForItsPredecessor) {
+  deliver_readings(5);
+  revoke_pump(pump);
+  lend_whole_pump(kPumpId, successor);
+  deliver_readings(1);
+  const NodeId successor_id = successor.identity.get_id();
+  apply_table({{kPumpId, successor_id}, {kControllerId, borrower.identity.get_id()}});
+  deliver_readings(1);
+  revoke_id(kControllerId);
+  apply_table({{kPumpId, successor_id}});
+  run_for(10min);
+  EXPECT_THAT(successor.disk.pump_store.get_gaps(), IsEmpty());
+}
+
 TEST_F(UncountedGapTest, NewDiskOnLoanFetchesTheOrphanRangesOfItsProvisionedPump) {
   deliver_readings(5);
   move_controller(borrower);

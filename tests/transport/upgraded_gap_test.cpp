@@ -1,4 +1,6 @@
 // The gaps of nodes whose disks are from a version without disk ids.
+#include <gtest/gtest-spi.h>
+
 #include "transport/holder_testbed.h"
 
 namespace fieldmesh::test {
@@ -88,6 +90,45 @@ TEST_F(UpgradedGapTest, OldBackupDoesNotRepeatTheRangeOfADiskThatWasReplacedAfte
   }
   run_for(10min);
   EXPECT_EQ(count_lost_messages(pump), 7U);
+}
+
+TEST_F(UpgradedGapTest, OldCopyOfTheControllerKeepsTheRangeOfItsEarlierDisk) {
+  deliver_readings(6);
+  replace_disk(controller);
+  deliver_readings(9);
+  const Disk old_copy = drop_ledgers();
+  upgrade_nodes();
+  run_for(2min);
+  replace_disk(controller, old_copy);
+  expect_count_after_loss({}, 6);
+}
+
+TEST_F(UpgradedGapTest, OldCopyOfTheControllerIsReportedByAPumpWithANewBackup) {
+  deliver_readings(3);
+  const Disk old_copy = drop_ledgers();
+  upgrade_nodes();
+  deliver_readings(1);
+  const Disk backup = pump.disk;
+  deliver_readings(5);
+  replace_disk(pump, backup);
+  pump.transport->handle_restore();
+  replace_disk(controller, old_copy);
+  run_for(10min);
+  EXPECT_TRUE(claims_loss(pump));
+}
+
+// A known issue: see journal/upgrade-looks-like-another-disk.md.
+TEST_F(UpgradedGapTest, KnownIssueOldCopiesOfBothNodesLeaveNoGap) {
+  deliver_readings(3);
+  const Disk old_copy = drop_ledgers();
+  const Disk backup = upgrade_nodes();
+  deliver_readings(5);
+  replace_disk(pump, backup);
+  pump.transport->handle_restore();
+  replace_disk(controller, old_copy);
+  run_for(10min);
+  const bool has_gap = has_uncounted_gap(pump);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
 }
 
 TEST_F(UpgradedGapTest, StreamsAndLoansOfOneDiskLeaveNoGap) {
