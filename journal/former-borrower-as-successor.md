@@ -15,7 +15,7 @@ the same gap as without a record.
 
 **Cost.** A byte in the row. The gap is also stored if an earlier successor has all the readings, which this pump cannot know.
 
-**A similar case.** Seed 24556 suggested it, but still fails, and is not traced. A restored copy audited an emptied former borrower before the lender had named that pump to it. The borrower took it for a first loan, and stored no gap for
+**A similar case.** It was a wrong guess at [seed 24556](counted-gap-hides-uncounted-one.md), but real. A restored copy audited an emptied former borrower before the lender had named that pump to it. The borrower took it for a first loan, and stored no gap for
 the original's later readings. It now stores one if the first query from a restored copy names messages that it has acknowledged.
 
 **Test.** `EmptiedFormerBorrowerReportsARestoredCopyThatNoLenderHasInformed`, `FormerBorrowerThatSucceedsTheLenderReportsAnEmptyDisk`, `FormerBorrowerThatSucceedsTheLenderReportsARevokedController`.

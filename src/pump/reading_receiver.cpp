@@ -26,6 +26,11 @@ bool follows_last_stored(const StreamRequest& request, const ControllerRecord& r
          request.earliest_send_time >= record.last_stored_origin;
 }
 
+/// A former pump may have no open stream, but the gap must not be MessageGap::is_unique().
+StreamId get_gap_stream(const ControllerRecord& record) {
+  return std::max(record.position.stream, StreamId{1});
+}
+
 MessageRange make_range(StreamBounds bounds, MessageId end) {
   return {{end.stream, bounds.begin}, end.sequence};
 }
@@ -277,7 +282,8 @@ void ReadingReceiver::stage_uncounted_gap(ControllerRecord& record) {
   if (are_within(record.losses.uncounted_at, now, kMinUncountedGapInterval)) return;
   record.losses.uncounted_at = now;
   record.losses.record_uncounted_loss();
-  writes_.stage_gap({.source = controller_, .next = record.position});
+  writes_.stage_gap(
+      {.source = controller_, .next = {get_gap_stream(record), record.position.sequence}});
 }
 
 void ReadingReceiver::stage_unverified_gap(ControllerRecord& record) {
@@ -285,7 +291,7 @@ void ReadingReceiver::stage_unverified_gap(ControllerRecord& record) {
   if (are_within(record.losses.uncounted_at, context_.get_pump_time(), kMinUncountedGapInterval))
     return;
   record.losses.record_uncounted_loss(kUnverifiedOrphans);
-  writes_.stage_gap({controller_, {record.position.stream, kUnverifiedGapSequence}});
+  writes_.stage_gap({controller_, {get_gap_stream(record), kUnverifiedGapSequence}});
 }
 
 void ReadingReceiver::stage_unstated_gap(bool has_loss_evidence, ControllerRecord& record) {

@@ -238,6 +238,7 @@ class HolderCampaign : HolderTestbed {
       for (const MessageGap& gap : node->disk.pump_store.get_gaps()) {
         if (gap.message_count > 0) continue;
         EXPECT_TRUE(has_lost_controller_disk_ || has_rolled_back_ || has_corrupt_control_record_);
+        EXPECT_TRUE(assigned_pumps_.contains(node));
         // A pump cannot tell its disk from an image, so an interrupted audit is unverified.
         if (gap.next.sequence == kUnverifiedGapSequence) continue;
         EXPECT_TRUE(may_lack_readings || has_corrupt_control_record_);

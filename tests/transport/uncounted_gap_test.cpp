@@ -345,6 +345,19 @@ TEST_F(UncountedGapTest, EmptiedFormerBorrowerReportsARestoredCopyThatNoLenderHa
   expect_one_gap(borrower);
 }
 
+TEST_F(UncountedGapTest, CountedGapOfAFormerPumpDoesNotHideAnUncountedOne) {
+  lend_controller(3);
+  replace_disk(controller);
+  run_for(5min);
+  const Disk backup = controller.disk;
+  lend_controller(5);
+  replace_disk(controller, backup);
+  restore_pump(borrower, {});
+  run_for(1h);
+  ASSERT_EQ(count_lost_messages(borrower), 3U);
+  EXPECT_TRUE(has_uncounted_gap(borrower));
+}
+
 TEST_F(UncountedGapTest, EmptiedFormerBorrowerReportsAControllerThatIsEmptiedWithIt) {
   lend_controller(5);
   replace_disk(controller);
