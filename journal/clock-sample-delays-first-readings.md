@@ -40,3 +40,4 @@ as after a request that is delayed by that much.
 
 **Tests.** `tests/transport/send_time_test.cpp`: `ReadingsFollowTheRequestAtOnceOnALongRoute` and `HelloDatesTheReadingsThatFollowADelayedRequestOnALongRoute` fail without the fix.
 `IgnoresADelayedHelloAndADelayedRequestOnALongRoute` fails with the first version, and `ReplyDatesTheAnsweredHelloOrElseTheFirst` checks the token.
+The expected failure `KnownIssueTwoDelaysWithinTheRouteEstimateMakeASendTimeLate` shows the remaining error. No node can tell such a delay from the route's own latency.

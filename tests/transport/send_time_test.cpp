@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "transport/testbed.h"
 
 namespace fieldmesh::test {
@@ -176,6 +178,20 @@ TEST_F(SendTimeTest, IgnoresADelayedHelloAndADelayedRequestOnALongRoute) {
     pump.is_paused = false;
     expect_send_times();
   }
+}
+
+TEST_F(SendTimeTest, KnownIssueTwoDelaysWithinTheRouteEstimateMakeASendTimeLate) {
+  start_on_long_route(1);
+  for (const SegmentType type : {SegmentType::kHello, SegmentType::kUpControl}) {
+    run_until_sent(type);
+    pump.is_paused = true;
+    run_for(6s);
+    pump.is_paused = false;
+  }
+  run_for(5min);
+  const auto error =
+      to_wall_time(pump.read_messages().at(0).sent_at).value() - expected_times.at(0).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(error / 1ms, 1000), "error");
 }
 
 TEST_F(SendTimeTest, ReplyDatesTheAnsweredHelloOrElseTheFirst) {
