@@ -8,6 +8,9 @@
 
 **Regression.** If the revoked pump has had no reading of the controller, no audit follows. An independent test showed that the doubt then stayed, and that a later theft raised `readings_lost`.
 It now also ends once the controller has been heard under that state for 30 s (`RevokedLenderWithoutReadingsLeavesNoDoubtForALaterRevocation`).
-A silent loss remains only if every query of those 30 s is lost while other segments arrive, and the disk is lost before the next one.
+
+**Still open.** The loss is silent if every query of those 30 s is lost while other segments arrive, and the disk is lost before the next one.
+The attempt without a timeout caused the regression above, because the pump cannot tell lost queries from none. A fix needs the controller to answer each revocation of a pump, even one that
+has none of its readings. That was not tried. `KnownIssueAuditThatIsLostForOver30SecondsLeavesNoGap` expects the failure.
 
 **Test.** `ReadingThatOvertakesTheAuditOfARevokedBorrowerKeepsTheGap`, `RequestThatAnnouncesTheReadingsOfARevokedBorrowerLeavesAGap`.

@@ -10,7 +10,7 @@ an intact controller prove the first loss. 3 readings had no gap.
 **First attempt.** Any proof of a loss counted. Two of four random histories on real processes then had an unverified gap for an intact controller, probably after a loan that the backup lacked.
 `LoanAfterTheBackupRaisesNoGapForAnotherNewController` covers that. An independent test showed `readings_lost` too, for a controller that had been copied since. The gap is now always unverified.
 
-**Cost.** A device that is installed between the backup and the restore gives that proof too. It raises `readings_unverified` for the devices that were installed in the last 7 days.
+**Cost.** A device that is installed between the backup and the restore gives that proof too. It [raises `readings_unverified`](restore-raises-unverified-gaps.md) for the devices that were installed in the last 7 days.
 
 **Still open; no fix exists** if the pump is emptied again instead. Its first disk was the only one that knew of the readings, and the second the only one that knew of the first contact.
 The other disks are then the same as after one loss and the installation of a new device. `KnownIssueSecondLossOfAPumpForgetsTheFirstContactOfAnEmptyDisk` expects the failure.

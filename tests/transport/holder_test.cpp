@@ -27,16 +27,32 @@ struct HolderTest : testing::Test, HolderTestbed {
     const std::uint32_t page = get_page(RecordLog(flash, kOutboxRegion, 0).get_end() - 1);
     ASSERT_TRUE(erase_page(flash, kOutboxRegion.first_page + page % kOutboxRegion.page_count));
   }
-  void restart_without_ledger() {
-    // Version 0.2.0 wrote no ledger. The control log has not wrapped, so positions are offsets.
+  /// Corrupts the newest `record_count` records of the holder ledger. Each version has two.
+  void corrupt_ledger_records(std::size_t record_count) {
+    // The control log has not wrapped, so positions are offsets.
     const RecordLog log(controller.disk.flash, kInboxControlRegion, 0);
+    std::vector<LogPosition> positions;
     for (auto record = log.find_record(0); record; record = log.find_record(record->get_end())) {
-      if (record->type == RecordType::kHolderLedger)
-        controller.disk.flash.corrupt_byte(kInboxControlRegion.first_page * kFlashPageBytes +
-                                               record->position + kRecordHeaderBytes,
-                                           1);
+      if (record->type == RecordType::kHolderLedger) positions.push_back(record->position);
     }
+    for (const LogPosition position :
+         std::span(positions).last(std::min(record_count, positions.size()))) {
+      controller.disk.flash.corrupt_byte(
+          kInboxControlRegion.first_page * kFlashPageBytes + position + kRecordHeaderBytes, 1);
+    }
+  }
+  void restart_without_ledger() {
+    corrupt_ledger_records(SIZE_MAX);  // Version 0.2.0 wrote no ledger.
     controller.restart_node();
+  }
+  /// Gives `pump` 3 readings and `borrower` the next `reading_count`, and then damages the ledger.
+  void corrupt_ledger_during_loan(std::size_t reading_count, std::size_t record_count) {
+    deliver_readings(3);
+    move_controller(borrower);
+    deliver_readings(reading_count);
+    corrupt_ledger_records(record_count);
+    restart_with_mark();
+    run_for(2h);
   }
   /// Restarts the controller as a host does that has saved the high-water mark.
   void restart_with_mark(const std::optional<Disk>& replacement = {}) {
@@ -261,6 +277,23 @@ TEST_F(HolderTest, KnownIssueIdentityThatChangesAtTheUpgradeCopiesReadings) {
   run_for(5min);
   const MessageNumbers copied_numbers = read_sorted_numbers(borrower);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(copied_numbers, IsEmpty()), "copied_numbers");
+}
+
+TEST_F(HolderTest, OneCorruptLedgerCopyKeepsTheHolders) {
+  corrupt_ledger_during_loan(/*reading_count=*/1500, /*record_count=*/1);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 3));
+  EXPECT_EQ(count_lost_messages(pump), 0U);
+  replace_disk(borrower);
+  run_for(2h);
+  EXPECT_EQ(read_sorted_numbers(borrower).size() + count_lost_messages(borrower), 1500U);
+}
+
+// A known issue: see journal/corrupt-ledger-names-wrong-pump.md.
+TEST_F(HolderTest, KnownIssueTwoCorruptLedgerCopiesGiveALoansReadingsToTheLender) {
+  corrupt_ledger_during_loan(/*reading_count=*/1500, /*record_count=*/2);
+  ASSERT_EQ(read_sorted_numbers(borrower), make_numbers(3, 1503));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(read_sorted_numbers(pump).size(), 3U), "read_sorted_numbers");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_lost_messages(pump), 0U), "count_lost_messages");
 }
 
 TEST_F(HolderTest, ChangeOfPumpByIdentityCopiesNoReading) {

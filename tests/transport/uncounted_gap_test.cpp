@@ -663,6 +663,27 @@ TEST_F(UncountedGapTest, ReadingThatOvertakesTheAuditOfARevokedBorrowerKeepsTheG
   expect_unverified_gap(pump);
 }
 
+// A known issue: see journal/reading-overtakes-audit-of-revoked-pump.md.
+TEST_F(UncountedGapTest, KnownIssueAuditThatIsLostForOver30SecondsLeavesNoGap) {
+  lend_controller(5);
+  deliver_readings(1);
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpControl);
+  };
+  revoke_pump(borrower);
+  for (int reading_index = 0; reading_index < 2; ++reading_index) {
+    controller.send_messages(1);
+    run_for(40s);
+  }
+  ASSERT_EQ(read_sorted_numbers(pump), make_numbers(5, 8));
+  replace_disk(controller);
+  path.settings = {};
+  run_for(1h);
+  ASSERT_EQ(read_sorted_numbers(pump), make_numbers(5, 8));
+  const bool has_gap = !pump.disk.pump_store.get_gaps().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
 TEST_F(UncountedGapTest, RevokedLenderWithoutReadingsLeavesNoDoubtForALaterRevocation) {
   move_controller(borrower);
   deliver_readings(1);
@@ -918,6 +939,21 @@ TEST_F(UncountedGapTest, RestoreKeepsTheDoubtOfAFirstContactForALaterProof) {
   expect_no_gap();
   path.settings = {};
   expect_unverified_gap(pump, kEmptiedId);
+}
+
+// A known issue: see journal/restore-raises-unverified-gaps.md.
+TEST_F(UncountedGapTest, KnownIssueRestoreThatLacksAControllerReportsAnotherNewOne) {
+  constexpr NodeId kNewId{40};
+  ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
+  row.id = kNewId;
+  Disk backup;
+  ASSERT_TRUE(backup.pump_store.commit_batch({.controllers = {row}}));
+  deliver_readings(5);
+  restore_pump(pump, backup);
+  run_for(10min);
+  ASSERT_EQ(read_sorted_numbers(pump), make_numbers(0, 5));
+  ASSERT_FALSE(claims_loss(pump));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_uncounted_gap(pump, kNewId)), "has_uncounted_gap");
 }
 
 TEST_F(UncountedGapTest, LoanAfterTheBackupRaisesNoGapForAnotherNewController) {
