@@ -8,6 +8,7 @@
 
 **Regression.** If the revoked pump has had no reading of the controller, no audit follows. An independent test showed that the doubt then stayed, and that a later theft raised `readings_lost`.
 It now also ends once the controller has been heard under that state for 30 s (`RevokedLenderWithoutReadingsLeavesNoDoubtForALaterRevocation`).
+An earlier theft [still raises it](theft-after-revoked-pump-claims-loss.md).
 
 **Still open.** The loss is silent if every query of those 30 s is lost while other segments arrive, and the disk is lost before the next one.
 The attempt without a timeout caused the regression above, because the pump cannot tell lost queries from none. A fix needs the controller to answer each revocation of a pump, even one that

@@ -15,4 +15,8 @@ an intact controller prove the first loss. 3 readings had no gap.
 **Still open; no fix exists** if the pump is emptied again instead. Its first disk was the only one that knew of the readings, and the second the only one that knew of the first contact.
 The other disks are then the same as after one loss and the installation of a new device. `KnownIssueSecondLossOfAPumpForgetsTheFirstContactOfAnEmptyDisk` expects the failure.
 
-**Test.** `RestoreKeepsTheDoubtOfAFirstContactForALaterProof`.
+**Also open.** An independent test showed that the restore still hides the loss if every intact controller has come by a move from an unrevoked pump. The first attempt reported that case.
+The fix takes each such controller for a loan after the backup, even if the backup has its move order. Checking for that order was not tried.
+`KnownIssueMovedControllerProvesNoLossBeforeTheBackup` expects the failure.
+
+**Test.** `RestoreKeepsTheDoubtOfAFirstContactForALaterProof`, `ControllerOfARevokedPumpProvesALossBeforeTheBackup`.

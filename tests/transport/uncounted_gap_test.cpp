@@ -78,6 +78,18 @@ struct UncountedGapTest : testing::Test, HolderTestbed {
     ASSERT_TRUE(node.disk.pump_store.commit_batch({.controllers = {row}}));
     node.restart_node();
   }
+  /// Moves the controller to `borrower` for 5 readings. Then restores `borrower` from a copy of a
+  /// later disk, which has the orders and has only heard `emptied_id`, with an empty disk.
+  void restore_emptied_destination(NodeId emptied_id) {
+    ControllerRecord record = parse_controller_row(pump.disk.pump_store.load_controllers().at(0));
+    record.report.provisioned_pump_id = borrower.identity.get_id();
+    move_controller(borrower);
+    deliver_readings(5);
+    Disk backup{.flash = borrower.disk.flash};
+    ASSERT_TRUE(backup.pump_store.commit_batch(
+        {.controllers = {encode_controller_row(emptied_id, record)}}));
+    restore_pump(borrower, backup);
+  }
   /// No controller reaches the first boot on `image`.
   void roll_back_and_restart_pump(const Disk& image) {
     path.settings.is_reachable = false;
@@ -684,6 +696,18 @@ TEST_F(UncountedGapTest, KnownIssueAuditThatIsLostForOver30SecondsLeavesNoGap) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
 }
 
+// A known issue: see journal/theft-after-revoked-pump-claims-loss.md.
+TEST_F(UncountedGapTest, KnownIssueRevocationSoonAfterALenderWithoutReadingsClaimsALoss) {
+  move_controller(borrower);
+  deliver_readings(1);
+  revoke_pump(pump);
+  deliver_readings(1);
+  revoke_id(kControllerId);
+  run_for(10min);
+  ASSERT_EQ(read_sorted_numbers(borrower), make_numbers(0, 2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(claims_loss(borrower)), "claims_loss");
+}
+
 TEST_F(UncountedGapTest, RevokedLenderWithoutReadingsLeavesNoDoubtForALaterRevocation) {
   move_controller(borrower);
   deliver_readings(1);
@@ -954,6 +978,24 @@ TEST_F(UncountedGapTest, KnownIssueRestoreThatLacksAControllerReportsAnotherNewO
   ASSERT_EQ(read_sorted_numbers(pump), make_numbers(0, 5));
   ASSERT_FALSE(claims_loss(pump));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_uncounted_gap(pump, kNewId)), "has_uncounted_gap");
+}
+
+TEST_F(UncountedGapTest, ControllerOfARevokedPumpProvesALossBeforeTheBackup) {
+  constexpr NodeId kEmptiedId{40};
+  revoke_pump(pump);
+  restore_emptied_destination(kEmptiedId);
+  run_for(1h);
+  EXPECT_TRUE(has_uncounted_gap(borrower, kEmptiedId));
+}
+
+// A known issue: see journal/restore-forgets-first-contact.md.
+TEST_F(UncountedGapTest, KnownIssueMovedControllerProvesNoLossBeforeTheBackup) {
+  constexpr NodeId kEmptiedId{40};
+  restore_emptied_destination(kEmptiedId);
+  run_for(1h);
+  ASSERT_EQ(read_sorted_numbers(borrower), make_numbers(0, 5));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_uncounted_gap(borrower, kEmptiedId)),
+                          "has_uncounted_gap");
 }
 
 TEST_F(UncountedGapTest, LoanAfterTheBackupRaisesNoGapForAnotherNewController) {
