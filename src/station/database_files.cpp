@@ -19,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kLogHeaderBytes = 32;
+constexpr int kLogSaltOffset = 16;
 constexpr std::size_t kFrameHeaderBytes = 24;
 /// The page that SQLite uses for its locks, and never writes.
 constexpr std::uint32_t kLockBytePage = (1U << 30U) / kDatabasePageBytes + 1;
@@ -56,16 +57,22 @@ sqlite3_file* get_main_file(sqlite3* connection) {
   return file;
 }
 
-/// Requires a connection in WAL mode that has read the database.
-volatile LogIndex& map_log_index(sqlite3* connection) {
+/// Requires a connection in WAL mode that has read the database. Returns null if SQLite has built
+/// the index on its heap, as on a read-only file system.
+volatile LogIndex* find_log_index(sqlite3* connection) {
   constexpr int kRegionBytes = 32768;
   sqlite3_file* file = get_main_file(connection);
   volatile void* region = nullptr;
   file->pMethods->xShmMap(file, 0, kRegionBytes, 0, &region);
-  if (region == nullptr) {
+  return static_cast<volatile LogIndex*>(region);
+}
+
+volatile LogIndex& map_log_index(sqlite3* connection) {
+  volatile LogIndex* index = find_log_index(connection);
+  if (index == nullptr) {
     throw DatabaseError(fmt::format("cannot map {}-shm", sqlite3_db_filename(connection, "main")));
   }
-  return *static_cast<volatile LogIndex*>(region);
+  return *index;
 }
 
 constexpr off_t get_frame_offset(std::uint32_t frame_index) {
@@ -130,12 +137,33 @@ bool allocate_range(int descriptor, std::uintmax_t begin, std::uintmax_t end) {
          (errno != ENOSPC && errno != EDQUOT);
 }
 
-/// Returns the pages of the frames that no checkpoint has copied.
+/// Counts the frames up to the last commit mark that has the salt of the log's header.
+std::uint32_t count_committed_frames(int descriptor) {
+  Bytes<8> salt{};
+  if (::pread(descriptor, salt.data(), salt.size(), kLogSaltOffset) != std::ssize(salt)) return 0;
+  std::uint32_t frame_count = 0;
+  for (std::uint32_t index = 0;; ++index) {
+    Bytes<kFrameHeaderBytes> header{};
+    const ssize_t size = ::pread(descriptor, header.data(), header.size(), get_frame_offset(index));
+    Reader reader(header);
+    const std::uint32_t page = reader.read_u32();
+    const bool is_commit = reader.read_u32() != 0;
+    if (size != std::ssize(header) || page == 0 || reader.read_u64() != Reader(salt).read_u64())
+      return frame_count;
+    if (is_commit) frame_count = index + 1;
+  }
+}
+
+/// Returns the pages of the frames that no checkpoint has copied. Without a shared index, SQLite
+/// reads every committed frame.
 std::set<std::uint32_t> list_logged_pages(sqlite3* connection) {
-  const volatile LogIndex& index = map_log_index(connection);
+  const volatile LogIndex* index = find_log_index(connection);
   const FileDescriptor log(::open(get_log_path(connection).c_str(), O_RDONLY | O_CLOEXEC));
+  const std::uint32_t begin = index != nullptr ? index->checkpointed_count : 0;
+  const std::uint32_t end =
+      index != nullptr ? index->frame_count : count_committed_frames(log.get());
   std::set<std::uint32_t> pages;
-  for (std::uint32_t frame = index.checkpointed_count; frame < index.frame_count; ++frame) {
+  for (std::uint32_t frame = begin; frame < end; ++frame) {
     Bytes<4> page{};
     if (::pread(log.get(), page.data(), page.size(), get_frame_offset(frame)) <= 0) break;
     pages.insert(Reader(page).read_u32());
@@ -220,7 +248,6 @@ bool is_unused_database(const fs::path& path) {
 
 bool has_foreign_log(const Database& database) {
   constexpr int kPageCountOffset = 28;
-  constexpr int kLogSaltOffset = 16;
   const fs::path path = get_log_path(database.get_handle());
   if (is_empty_log(path) || !has_rollback_header(database)) return false;
   const FileDescriptor log(::open(path.c_str(), O_RDONLY | O_CLOEXEC));

@@ -8,6 +8,7 @@ from contextlib import closing
 
 import pytest
 from local_mesh import PUMP, RELAY, wait_until
+from test_valve_states import run_or_skip
 
 PAGE_BYTES = 4096
 
@@ -53,6 +54,32 @@ def test_backup_of_a_damaged_index_fails(local_mesh, station, tmp_path):
     write_bytes_at(path, path.read_bytes().index(request_id.encode(), page_offset), b"A")
     result = station.run_command("backup", tmp_path / "backup", expected_status=1)
     assert "commands_by_request" in result.stderr
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_backup_of_a_read_only_disk_after_a_crash(local_mesh, station, tmp_path, is_truncated):
+    script = 'mount --bind -o ro "$0" "$0" && exec "$@"'
+    read_only = ("unshare", "--map-root-user", "--mount", "sh", "-c", script, station.directory)
+    run_or_skip(*read_only, "true")
+    local_mesh.stop_node(PUMP, signal.SIGTERM)
+    path = station.directory / "station.db"
+    unlogged_offset = find_root_offset(path, "move_history")
+    local_mesh.start_nodes(PUMP)
+    station.deliver_readings(*(b"%0200d" % index for index in range(100)))
+    local_mesh.stop_node(PUMP)
+    if is_truncated:
+        os.truncate(path, unlogged_offset)
+    result = subprocess.run(
+        [*read_only, *station.get_command("backup", tmp_path / "backup")],
+        capture_output=True,
+        text=True,
+    )
+    if is_truncated:
+        assert result.returncode == 1 and "the file is truncated" in result.stderr, result.stderr
+        return
+    assert result.returncode == 0, result.stderr
+    with closing(sqlite3.connect(tmp_path / "backup/station.db")) as backup:
+        assert backup.execute("SELECT count(*) FROM inbox").fetchone() == (100,)
 
 
 @pytest.mark.parametrize(
