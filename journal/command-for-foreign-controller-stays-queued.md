@@ -13,9 +13,10 @@ get `invalid_destination`.
 
 **Regression.** An independent test of the fix gave a controller to another pump by its identity file, and copied the new `sites.json` without restarting the daemon. The new pump failed its
 commands until it had heard it, because the former pump's summary never ages. The daemon now reads a changed list before the next command, and the summary alone no longer counts.
+A second test queued a close before it copied the list, and the next summary refused it. So the daemon also looks for a change whenever its timers run.
 
 **Open.** Without a site list, the command still stays queued (the expected failure of `test_commands_fail_once_the_other_pump_reports_the_controller`). The failed attempt is the regression above. A controller that no reachable pump has heard in the present state looks like an own one that is switched off, so its commands wait until then.
 
-**Cost.** A command no longer waits for a controller's new identity file, if the new pump's daemon has an outdated `sites.json`. One `stat` for each command, and the first after a change waits for the list to load.
+**Cost.** A command no longer waits for a controller's new identity file, if the new pump's daemon has an outdated `sites.json`. One `stat` for each command and each run of the timers. Loading a changed list of 40,000 sites pauses the daemon for 0.65 s.
 
 **Tests.** `tests/blackbox/test_foreign_controllers.py`.

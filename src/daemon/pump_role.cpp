@@ -144,6 +144,7 @@ class PumpRole final : public NodeRole {
     }
     save_command_mark();
     uptime_.update_record();
+    update_listed_pumps();  // The next summary can fail a command that is already queued.
   }
   bool is_quarantined() override { return node_.get_quarantine().is_active(); }
 

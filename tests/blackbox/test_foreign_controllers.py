@@ -72,3 +72,23 @@ def test_listed_controller_keeps_commands_until_it_has_its_new_identity(
     local_mesh.stop_node(RELAY)
     local_mesh.start_nodes(RELAY)
     assert pump.await_message(message_id, RELAY) == "acknowledged"
+
+
+def test_site_list_that_follows_a_command_keeps_it(local_mesh, run_fieldmesh, tmp_path):
+    local_mesh.get_data_directory(PUMP).mkdir()
+    shutil.copy("identities/sites.json", local_mesh.get_data_directory(PUMP))
+    local_mesh.start_nodes(PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    message_id = pump.send_message(b"waiting", RELAY)
+    old_identity = shutil.copy(f"identities/{RELAY}.identity", tmp_path / "old.identity")
+    (tmp_path / "new_roster.csv").write_text(ROSTER.replace(f"180,0,{OLD_PUMP}", f"180,0,{PUMP}"))
+    run_fieldmesh("provision", "new_roster.csv")
+    shutil.copy("identities/sites.json", local_mesh.get_data_directory(PUMP))
+    command = local_mesh.get_daemon_command(RELAY, identity=old_identity)
+    local_mesh.nodes[RELAY] = local_mesh.start_process(*command)
+    local_mesh.start_nodes(LEAF, OLD_PUMP)
+    wait_until(lambda: [RELAY, OLD_PUMP] in pump.call_method("heard_devices")["devices"])
+    time.sleep(SUMMARY_DELAY_S)
+    local_mesh.stop_node(RELAY)
+    local_mesh.start_nodes(RELAY)
+    assert pump.await_message(message_id, RELAY) == "acknowledged"
