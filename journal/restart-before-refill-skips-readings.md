@@ -9,7 +9,8 @@ from before the loss skipped those 20.
 That also covers a rolled-back image.
 
 A review of the fix suspected that a controller of 0.2.0 that is upgraded with a new identity file looks like such a refill to an intact pump, and would renumber its whole history. The range
-therefore never reaches back past the upgrade (`test_refill_keeps_the_cursors_from_before_an_upgrade`).
+therefore never reaches back past the upgrade (`test_refill_keeps_the_cursors_from_before_an_upgrade`). So an upgrade between the empty start and the
+refill still skips the old version's readings (the expected failure `test_upgrade_before_the_first_refill_skips_nothing`).
 
 **Open.** A controller that has sent nothing since an earlier restore may be refilling for that one, so its range still begins at the present boot. A test of the fix showed the skip if the directory is copied or restored
 between the empty start and the refill (the expected failure `test_copy_before_the_first_refill_skips_nothing`). That database looks like any backup from before the controller's first reading. Renumbering from 0 in both

@@ -363,7 +363,8 @@ def test_copy_before_the_first_refill_skips_nothing(local_mesh, station, tmp_pat
         raise KnownIssueError("the reading from before the copy is skipped")
 
 
-def test_refill_keeps_the_cursors_from_before_an_upgrade(local_mesh, station):
+def refill_after_an_upgrade(local_mesh, station):
+    """The lost disk had cursor 1, and the old version has stored 10 readings on the next one."""
     local_mesh.start_nodes(THIEF)
     station.deliver_readings(b"refilled", source=THIEF)
     for node_id in (RELAY, THIEF, PUMP):
@@ -373,5 +374,17 @@ def test_refill_keeps_the_cursors_from_before_an_upgrade(local_mesh, station):
     station.insert_old_readings(10)  # As those of version 0.2.0, they are in no clock run.
     local_mesh.start_nodes(THIEF)
     station.deliver_readings(b"last", source=THIEF)
+
+
+def test_refill_keeps_the_cursors_from_before_an_upgrade(local_mesh, station):
+    refill_after_an_upgrade(local_mesh, station)
     rows = parse_csv(station.run_command("export", "--after=10").stdout)
     assert [row[6] for row in rows] == ["refilled", "last"]
+
+
+@mark_known_issue("the readings from before the upgrade are never renumbered")
+def test_upgrade_before_the_first_refill_skips_nothing(local_mesh, station):
+    refill_after_an_upgrade(local_mesh, station)
+    rows = parse_csv(station.run_command("export", "--after=1").stdout)
+    if rows != parse_csv(station.run_command("export").stdout):
+        raise KnownIssueError("the first reading of the new disk is skipped")
