@@ -60,7 +60,7 @@ have some: 8800057, 8802789, 8805063, 8806141, 8806279 and 8806450. They were no
 | 3001742, 3002064, yards with revoked thieves | The channel is saturated, and a hop takes 2 to 15 s on average. |
 
 **Paired seeds.** Of 20,000 from 3,000,000, `eb7b973` fails 37 and 0.2.0 fails 21; 13 fail in both. The checks have become stricter too, and that effect was not
-separated from the code's. These were not traced, except as above: 3001285, 3001335, 3001716, 3001742, 3002064, 3002091, 3002608, 3002610, 3003250, 3003433, 3004762, 3004926, 3005597, 3006310, 3006569, 3006609, 3006660, 3007331, 3007591, 3007706, 3008039, 3008644, 3009479, 3010030, 3011314, 3011992, 3012180, 3012236, 3014296, 3014486, 3017010, 3017760, 3017768, 3018157, 3019103, 3019389, 3019651.
+separated from the code's. One has [a late refill](overloaded-pump-refills-late.md). These have late messages, and were not traced, except as above: 3001285, 3001335, 3001716, 3001742, 3002064, 3002091, 3002608, 3002610, 3003250, 3003433, 3004762, 3004926, 3005597, 3006310, 3006569, 3006609, 3006660, 3007331, 3007591, 3007706, 3008039, 3008644, 3009479, 3010030, 3011314, 3011992, 3012180, 3012236, 3014486, 3017010, 3017760, 3017768, 3018157, 3019103, 3019389, 3019651.
 
 **Test.** `test_long_lossy_strips_deliver_on_time`, an expected failure.
 

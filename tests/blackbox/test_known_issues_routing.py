@@ -157,3 +157,8 @@ def test_sinkhole_does_not_stop_honest_traffic(bin_directory: Path, tmp_path: Pa
         assert not report["violations"]
         if report["readings"]["latency_s"]["max"] > 30:
             raise KnownIssueError(report["readings"])
+
+
+@mark_known_issue("a refill competes with the backlog of an overloaded pump")
+def test_overloaded_pump_is_refilled_before_the_scenario_ends(bin_directory: Path) -> None:
+    check_violations(run_simulation(bin_directory, "--random", 3014296), "pump_refill")
