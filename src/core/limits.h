@@ -177,7 +177,7 @@ inline constexpr Duration kLinkFailureTimeout = 8s;
 /// After a forged link acknowledgement, a node asks for confirmations for this long.
 inline constexpr Duration kConfirmationPeriod = 10min;
 
-/// 25 ms and 0.07 mA on the reference profile. A longer interval would take commands past 1 s.
+/// 34 ms and 0.08 mA on the reference profile. The interval bounds the latency of each hop.
 inline constexpr int kSampleIntervalStrobePeriods = 75;
 /// Each hop of a rotation takes about two intervals, and 250 hops must fit in 60 s.
 inline constexpr Duration kMaxSampleInterval = 64ms;

@@ -69,13 +69,15 @@ void Coprocessor::handle_signal_end(const Signal& signal, const PowerLink& link)
   if (mac_->is_redundant(signal.frame) || !transceiver_.decode_signal(signal, link)) return;
   const auto snr_db =
       static_cast<std::int8_t>(std::lround(std::min<float>(to_snr_db(link.power), INT8_MAX)));
-  const mac::Reception reception{signal.frame, transceiver_.to_radio_time(signal.start_time),
-                                 signal.channel, snr_db};
-  if (receiver.get_state().is_promiscuous) {
-    mac_->dispatch_frame(reception, /*is_addressed=*/true);
-  } else {
-    mac_->handle_frame(reception);
-  }
+  transceiver_.report_reception([&] {
+    const RadioInstant start_time = transceiver_.get_time() - (signal.end_time - signal.start_time);
+    const mac::Reception reception{signal.frame, start_time, signal.channel, snr_db};
+    if (receiver.get_state().is_promiscuous) {
+      mac_->dispatch_frame(reception, /*is_addressed=*/true);
+    } else {
+      mac_->handle_frame(reception);
+    }
+  });
 }
 
 Duration Coprocessor::get_powered_time() const {

@@ -13,6 +13,14 @@ inline constexpr MediumTime kMaxTime = MediumTime::max();
 
 inline constexpr std::int32_t kMaxDriftPpb = 40'000;
 
+/// Returns the first tick of the 32,768 Hz sleep timer that is not before `instant`.
+constexpr Instant round_up_to_tick(Instant instant) {
+  using Ticks = std::chrono::duration<std::int64_t, std::ratio<1, 32'768>>;
+  // The ticks repeat every second, and converting a whole uptime could overflow.
+  const Instant second = std::chrono::floor<std::chrono::seconds>(instant);
+  return second + std::chrono::floor<Duration>(std::chrono::ceil<Ticks>(instant - second));
+}
+
 /// The clock of one boot of one node: 0 at `boot_time`, and fast by `drift_ppb` parts per billion.
 struct LocalClock {
   MediumTime boot_time{};

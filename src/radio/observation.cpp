@@ -1,11 +1,14 @@
 #include "radio/observation.h"
 
+#include "core/platform/phy.h"
+
 namespace fieldmesh::radio {
 namespace {
 
-constexpr double kListenCurrentMa = 5;
-constexpr double kTransmitCurrentMa = 15;
+constexpr double kListenCurrentMa = 6.26;
+constexpr double kTransmitCurrentMa = 16.4;
 constexpr double kSleepCurrentMa = 0.003;
+constexpr double kWakeUpChargeMc = 0.001;
 
 }  // namespace
 
@@ -29,10 +32,11 @@ std::map<std::string, std::uint64_t> MediumCounters::get_counts_by_type_name() c
 }
 
 double RadioUsage::get_charge_millicoulombs() const {
-  const std::chrono::duration<double> charge = listen_time * kListenCurrentMa +
+  const Duration wake_up_time = static_cast<std::int64_t>(wake_up_count) * kWakeUpTime;
+  const std::chrono::duration<double> charge = (listen_time - wake_up_time) * kListenCurrentMa +
                                                transmit_time * kTransmitCurrentMa +
                                                sleep_time * kSleepCurrentMa;
-  return charge.count();
+  return charge.count() + static_cast<double>(wake_up_count) * kWakeUpChargeMc;
 }
 
 }  // namespace fieldmesh::radio

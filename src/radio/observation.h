@@ -41,7 +41,7 @@ struct MediumCounters {
 
 /// The time that one radio has spent in each state, over all boots. Time without power is in none.
 struct RadioUsage {
-  /// Includes receiving, turnarounds and the 0.2 ms of each wake-up.
+  /// Includes receiving, turnarounds and the kWakeUpTime of each wake-up.
   Duration listen_time{};
   Duration transmit_time{};
   Duration sleep_time{};

@@ -1,6 +1,11 @@
 #include "radio/receiver.h"
 
 namespace fieldmesh::radio {
+namespace {
+
+Instant round_to_tick(Instant instant) { return round_up_to_tick(instant - kSleepTimerTick / 2); }
+
+}  // namespace
 
 void Receiver::reset_state(MediumTime now) {
   totals_ = compute_totals(now);
@@ -105,7 +110,7 @@ void Receiver::close_period(MediumTime end) {
 }
 
 void Receiver::open_sample(Instant start) {
-  const MediumTime start_time = clock_.to_medium_time(start);
+  const MediumTime start_time = clock_.to_medium_time(round_to_tick(start));
   awake_since_ = std::max(start_time - kWakeUpTime, asleep_since_);
   // With no time to sleep before the sample, the radio listens without interruption.
   if (awake_since_ > asleep_since_) state_.listen_from = start_time;
@@ -132,8 +137,11 @@ void Receiver::start_next_period(MediumTime now) {
   open_sample(start);
 }
 
+/// Returns the scheduled start of the first sample whose tick is after `time`.
 Instant Receiver::find_sample_after(MediumTime time) const {
-  return settings_.samples.get_next(clock_.to_local_time(time) + 1us);
+  const Instant local_time = clock_.to_local_time(time);
+  const Instant start = settings_.samples.get_next(local_time - kSleepTimerTick);
+  return round_to_tick(start) > local_time ? start : start + settings_.samples.interval;
 }
 
 }  // namespace fieldmesh::radio

@@ -46,6 +46,10 @@ class Receiver {
     if (now > state_.listen_until) start_next_period(now);
   }
 
+  bool is_asleep(MediumTime now) {
+    advance_to(now);
+    return now < awake_since_;
+  }
   /// Wakes the radio if it sleeps, and keeps it awake at least until `until`.
   void keep_awake(MediumTime now, MediumTime until);
   /// A held radio stays awake whatever its settings are.

@@ -25,6 +25,14 @@ void Transceiver::schedule_event(EventKind kind, MediumTime deadline) {
 bool Transceiver::take_due_timer(EventKind kind) {
   MediumTime& deadline = deadlines_[to_underlying(kind)];
   if (deadline != environment_.now) return false;
+  if (kind >= EventKind::kFirstTimer && get_receiver().is_asleep(deadline)) {
+    const LocalClock& clock = get_receiver().get_clock();
+    const MediumTime tick = clock.to_medium_time(round_up_to_tick(clock.to_local_time(deadline)));
+    if (tick > deadline) {
+      schedule_event(kind, tick);
+      return false;
+    }
+  }
   deadline = kMaxTime;
   return true;
 }
@@ -46,7 +54,7 @@ MediumTime Transceiver::to_medium_time(RadioInstant time) const {
 }
 
 void Transceiver::set_timer(PhyTimer timer, RadioInstant deadline) {
-  schedule_event(to_event_kind(timer), to_medium_time(deadline));
+  schedule_event(to_event_kind(timer), std::max(environment_.now, to_medium_time(deadline)));
 }
 
 void Transceiver::configure_listening(const ListenSettings& settings) {

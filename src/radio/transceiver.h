@@ -35,7 +35,9 @@ class Transceiver final : public Phy {
  public:
   Transceiver(Environment& environment, NodeIndex node);
 
-  RadioInstant get_time() const override { return to_radio_time(environment_.now); }
+  RadioInstant get_time() const override {
+    return to_radio_time(environment_.now) + reception_error_;
+  }
   Instant to_node_time(RadioInstant time) const override;
   RadioInstant to_radio_time(Instant time) const override;
   void set_timer(PhyTimer timer, RadioInstant deadline) override;
@@ -59,11 +61,20 @@ class Transceiver final : public Phy {
   Duration get_transmit_time() const;
   void set_attenuation(std::uint8_t attenuation_db) { attenuation_db_ = attenuation_db; }
 
-  /// Stops the timer and returns true if it is due. Replaced timers leave stale events behind.
+  /// Stops the timer and returns true if it is due. Replaced timers leave stale events behind. If
+  /// the radio sleeps, the timer is postponed to the next tick.
   bool take_due_timer(EventKind kind);
   void notify_host(const std::optional<TransmitResult>& result);
   /// Draws whether this radio, the receiver of `link`, decodes the signal that has just ended.
   bool decode_signal(const Signal& signal, const PowerLink& link);
+  /// Calls `handler` while get_time() has a random error of up to kMaxReceptionError.
+  template <typename Handler>
+  void report_reception(Handler&& handler) {
+    constexpr auto kValueCount = static_cast<std::uint32_t>(2 * kMaxReceptionError.count() + 1);
+    reception_error_ = Duration{environment_.random.draw_below(kValueCount)} - kMaxReceptionError;
+    handler();
+    reception_error_ = {};
+  }
   /// Replaces the event of `kind`; kMaxTime cancels it.
   void schedule_event(EventKind kind, MediumTime deadline);
   /// See Medium::import_signal().
@@ -83,6 +94,7 @@ class Transceiver final : public Phy {
   NodeIndex original_index_;
   /// The origin of the radio's timer, which therefore shows no global time.
   MediumTime reset_time_{};
+  Duration reception_error_{};
   std::array<MediumTime, kEventKindCount> deadlines_;
   Signal signal_;
   std::uint8_t attenuation_db_ = 0;

@@ -1,11 +1,13 @@
 #include "core/link/drift_estimator.h"
 
+#include "core/platform/radio.h"
+
 namespace fieldmesh {
 namespace {
 
 constexpr std::int64_t kBillion = 1'000'000'000;
-/// Each of two timestamps is rounded on two clocks.
-constexpr Duration kMeasurementError = 8us;
+/// Each of two timestamps has a reception error, and is rounded on two clocks.
+constexpr Duration kMeasurementError = 2 * (kMaxReceptionError + 4us);
 /// What a prediction allows for that rounding and for a change of temperature: 2 ppm.
 constexpr int kResidualDriftDivisor = 500'000;
 constexpr Duration kMinMeasurementTime = kMeasurementError * kResidualDriftDivisor;

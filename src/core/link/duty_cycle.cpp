@@ -166,7 +166,7 @@ void DutyCycle::aim_at_sample(const DriftEstimator& drift, std::optional<Instant
 
   // What the window does not cover of that error, the strobe searches. What the error leaves of the
   // window separates the senders that aim at one sample.
-  const Duration slack = profile.get_sample_window() / 2 - phase.max_error;
+  const Duration slack = (profile.get_sample_window() - kSleepTimerTick) / 2 - phase.max_error;
   const Duration search_time = 2 * std::max(-slack, Duration{});
   request.has_short_gaps = search_time > Duration{};
   if (search_time + period >= interval) return;

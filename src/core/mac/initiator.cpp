@@ -32,8 +32,8 @@ void Initiator::handle_answer(const AirFrame& answer) {
                            (phase_ == Phase::kStrobing && sent.type == FrameType::kStrobe);
   const RadioInstant answer_end = sent.end_time + profile.turnaround +
                                   profile.get_airtime(answer.bytes.size() + kChecksumBytes);
-  if (!is_expected || answer.token != sent.token || context_.phy.get_time() != answer_end ||
-      responder_.is_dwelling()) {
+  if (!is_expected || answer.token != sent.token || responder_.is_dwelling() ||
+      !is_within_guard_time(context_.phy.get_time(), answer_end)) {
     return;
   }
 
@@ -66,8 +66,8 @@ void Initiator::handle_broadcast_strobe() {
   // No answer follows it, and only a frame that starts at once fits into a short gap. Half of the
   // blocked radios try, so that two of them do not always collide.
   if (!is_blocked() || context_.draw_below(2) == 0) return;
-  unanswered_end_ = context_.phy.get_time();
-  set_timer(unanswered_end_);
+  unanswered_end_ = context_.phy.get_lock_end();
+  set_timer(std::max(context_.phy.get_time(), unanswered_end_));
 }
 
 void Initiator::handle_timer() {
@@ -94,9 +94,9 @@ void Initiator::schedule_attempt() {
     const Instant start = request_->start->get_next(context_.phy.to_node_time(now));
     phase_end_ = std::max(now, context_.phy.to_radio_time(start));
   }
-  if (phase_end_ - kWakeUpTime <= now) return start_backoff();
+  if (phase_end_ - kWakeUpLeadTime <= now) return start_backoff();
   context_.set_held(MacContext::Holder::kInitiator, false);
-  set_timer(phase_end_ - kWakeUpTime);
+  set_timer(phase_end_ - kWakeUpLeadTime);
 }
 
 void Initiator::start_backoff() {
@@ -173,7 +173,7 @@ void Initiator::send_strobe() {
 
 void Initiator::repeat_broadcast_strobe() {
   const RadioInstant now = context_.phy.get_time();
-  if (now == phase_end_) {
+  if (now >= phase_end_) {
     send_next_frame();
   } else if (get_countdown() < context_.profile.turnaround) {
     set_timer(phase_end_);
@@ -217,7 +217,7 @@ void Initiator::send_next_frame() {
     set_timer(end_time);
   } else {
     phase_ = Phase::kAwaitingAck;
-    set_timer(end_time + profile.turnaround + profile.get_airtime(kLinkAckBytes));
+    set_timer(end_time + profile.turnaround + profile.get_airtime(kLinkAckBytes) + kGuardTime);
   }
 }
 
@@ -255,7 +255,7 @@ void Initiator::end_commitment() {
     const RadioInstant now = context_.phy.get_time();
     context_.phy.keep_awake(now + context_.settings.linger);
     if (request_->channel != kControlChannel) {
-      receiver_return_time_ = now + context_.profile.turnaround + kGuardTime;
+      receiver_return_time_ = now + context_.profile.turnaround + 2 * kGuardTime;
     }
   }
 }
@@ -302,7 +302,8 @@ RadioInstant Initiator::draw_next_strobe_time() {
   // An attempt must not end before the answer to its last strobe.
   const bool is_last = now + profile.get_max_strobe_period() + profile.turnaround >= phase_end_;
   if (!request_->has_short_gaps || is_contended || is_last)
-    return draw_repeat_time(now + profile.get_strobe_period());
+    return std::max(draw_repeat_time(now + profile.get_strobe_period()),
+                    now + profile.get_strobe_period() + kGuardTime);
   // An answer has started by then, and makes the carrier busy.
   const Duration jitter = profile.get_max_strobe_gap() - 2 * profile.turnaround - kGuardTime;
   return context_.get_last_transmission().end_time + profile.turnaround + kGuardTime +

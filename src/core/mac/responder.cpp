@@ -17,9 +17,12 @@ RadioInstant Responder::get_departure_time() const {
 }
 
 bool Responder::is_reception_scheduled(const AirFrame& strobe) const {
-  const ScheduledReception scheduled{context_.phy.get_time() + strobe.countdown,
-                                     strobe.data_channel, strobe.frame_count};
-  return std::ranges::find(schedule_, scheduled) != schedule_.end();
+  const RadioInstant start_time = context_.phy.get_time() + strobe.countdown;
+  return std::ranges::any_of(schedule_, [&](const ScheduledReception& scheduled) {
+    return scheduled.channel == strobe.data_channel &&
+           scheduled.frame_count == strobe.frame_count &&
+           is_within_guard_time(scheduled.start_time, start_time);
+  });
 }
 
 void Responder::handle_strobe(const Reception& reception) {
@@ -34,13 +37,15 @@ void Responder::handle_strobe(const Reception& reception) {
 }
 
 void Responder::handle_unicast(const Reception& reception) {
-  if (dwell_ == Dwell::kBroadcast || dwell_ == Dwell::kScan) return;
-  const std::size_t hash = hash_bytes(reception.frame.bytes);
-  if (hash != last_frame_hash_) {
-    if (!queue_frame(reception)) return;
-    if (is_dwelling()) last_frame_hash_ = hash;
+  if (dwell_ == Dwell::kBroadcast || dwell_ == Dwell::kScan || context_.listener.is_queue_full()) {
+    return;
   }
+  // Hashing and copying a full frame would take a third of the turnaround, so the answer is first.
   send_answer(encode_answer(FrameType::kLinkAck, reception.frame.token), reception);
+  const std::size_t hash = hash_bytes(reception.frame.bytes);
+  if (hash == last_frame_hash_) return;
+  queue_frame(reception);
+  if (is_dwelling()) last_frame_hash_ = hash;
 }
 
 void Responder::handle_broadcast(const Reception& reception) {
@@ -57,7 +62,7 @@ void Responder::start_scan(std::uint8_t channel, RadioInstant end_time) {
 
 void Responder::handle_broadcast_strobe(const AirFrame& strobe) {
   // Otherwise a scheduled frame that is itself a broadcast strobe could chain dwells without end.
-  if (is_dwelling()) return;
+  if (is_dwelling() || is_reception_scheduled(strobe)) return;
   // Without a contender, only more of the same strobes will follow.
   if (strobe.has_short_gap) context_.phy.end_sample();
   const ScheduledReception scheduled{context_.phy.get_time() + strobe.countdown,
@@ -84,9 +89,10 @@ void Responder::handle_dwell_timeout() {
   } else if (dwell_ == Dwell::kBroadcast) {
     context_.phy.set_timer(PhyTimer::kDwell, locked_until);
   } else {
-    // The next frame and a retry of this one start at the same time.
+    // A retry of this frame starts one guard time after the next frame would.
     const RadioProfile& profile = context_.profile;
-    expect_frame(locked_until + 2 * profile.turnaround + profile.get_airtime(kLinkAckBytes));
+    expect_frame(locked_until + 2 * profile.turnaround + profile.get_airtime(kLinkAckBytes) +
+                 kGuardTime);
   }
 }
 
@@ -107,11 +113,10 @@ void Responder::handle_reception_timer(bool can_leave) {
   set_reception_timer();
 }
 
-bool Responder::queue_frame(const Reception& reception) {
-  if (context_.listener.is_queue_full()) return false;
+void Responder::queue_frame(const Reception& reception) {
+  if (context_.listener.is_queue_full()) return;
   context_.listener.queue_frame(
       {reception.frame.bytes, reception.snr_db, context_.phy.to_node_time(reception.start_time)});
-  return true;
 }
 
 ShortFrame Responder::encode_strobe_ack(std::uint16_t token) const {
@@ -168,7 +173,7 @@ void Responder::start_linger(RadioInstant ready_time) {
 void Responder::set_reception_timer() {
   if (schedule_.empty()) return;
   const RadioInstant wake_up_time =
-      std::min(schedule_[0].start_time - kGuardTime - kWakeUpTime, get_departure_time());
+      std::min(schedule_[0].start_time - kGuardTime - kWakeUpLeadTime, get_departure_time());
   context_.phy.set_timer(PhyTimer::kScheduledReception,
                          std::max(wake_up_time, context_.phy.get_time()));
 }

@@ -37,12 +37,10 @@ class Responder {
     RadioInstant start_time{};
     std::uint8_t channel = 0;
     std::uint8_t frame_count = 0;
-
-    bool operator==(const ScheduledReception&) const = default;
   };
   /// A full table keeps the earliest receptions.
   static constexpr std::size_t kScheduleCapacity = 4;
-  bool queue_frame(const Reception& reception);
+  void queue_frame(const Reception& reception);
   ShortFrame encode_strobe_ack(std::uint16_t token) const;
   RadioInstant send_answer(const ShortFrame& answer, const Reception& reception);
   void start_dwell(Dwell dwell, std::uint8_t channel, RadioInstant frame_time);

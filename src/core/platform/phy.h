@@ -1,5 +1,6 @@
 // The radio hardware, as medium access (core/mac) drives it. A port implements this interface, and
-// calls Mac::handle_timer() and Mac::handle_frame() from the radio's interrupts.
+// calls Mac::handle_timer(), Mac::handle_carrier() and Mac::handle_frame() from the radio's
+// interrupts.
 #pragma once
 
 #include "core/platform/radio.h"
@@ -13,7 +14,7 @@ using RadioInstant = std::chrono::time_point<RadioClock, Duration>;
 inline constexpr RadioInstant kRadioNever = RadioInstant::max();
 
 /// A sleeping radio hears nothing for this long after it is woken.
-inline constexpr Duration kWakeUpTime = 200us;
+inline constexpr Duration kWakeUpTime = 400us;
 /// Energy and frames extend a sample by at most this many times ListenSettings::sample_extension.
 inline constexpr int kMaxSampleExtensionCount = 3;
 
@@ -23,10 +24,13 @@ inline constexpr std::size_t kPhyTimerCount = 4;
 
 class Phy {
  public:
+  /// In an interrupt, the time of its event, not of the handler's progress: the expiry of the timer
+  /// or, within kMaxReceptionError, the end of the frame.
   virtual RadioInstant get_time() const = 0;
   virtual Instant to_node_time(RadioInstant time) const = 0;
   virtual RadioInstant to_radio_time(Instant time) const = 0;
-  /// Replaces the deadline of `timer`, which is not in the past. kRadioNever stops it.
+  /// Replaces the deadline of `timer`; kRadioNever stops it. A past deadline expires at once. While
+  /// the radio sleeps, a timer expires up to kSleepTimerTick late.
   virtual void set_timer(PhyTimer timer, RadioInstant deadline) = 0;
   /// For backoff and jitter, not for secrets.
   virtual std::uint64_t draw_random_bits() = 0;
@@ -49,8 +53,9 @@ class Phy {
   /// True while the receiver is locked on or the channel's total power is 8 dB or more.
   virtual bool is_carrier_busy() const = 0;
 
-  /// Sends `bytes` one turnaround from now, without carrier sense, and returns their end. The radio
-  /// listens on `channel` from one turnaround after that. `bytes` must stay valid until their end.
+  /// Sends `bytes` one turnaround after get_time(), without carrier sense, and returns their end.
+  /// The radio listens on `channel` from one turnaround after that. `bytes` must stay valid until
+  /// their end.
   virtual RadioInstant send_frame(ByteView bytes, std::uint8_t channel) = 0;
 
  protected:

@@ -39,6 +39,11 @@ inline constexpr std::size_t kWakeFrameBytes = 20;
 inline constexpr std::size_t kBroadcastStrobeBytes = 7;
 inline constexpr std::size_t kPreambleBytes = 8;
 
+/// A timer that spans a sleep runs on a 32,768 Hz crystal. This is its tick, rounded up.
+inline constexpr Duration kSleepTimerTick = 31us;
+/// How early or late a radio may report a reception.
+inline constexpr Duration kMaxReceptionError = 3us;
+
 struct RadioProfile {
   std::uint32_t bits_per_second;
   Duration turnaround;
@@ -68,8 +73,8 @@ constexpr Duration get_wake_strobe_gap(const RadioProfile& profile) {
   return profile.get_airtime(kWakeFrameBytes) + 2 * profile.turnaround;
 }
 
-inline constexpr RadioProfile kGfsk2m{2'000'000, 60us, 80us, 20us};
-inline constexpr RadioProfile kGfsk1m{1'000'000, 60us, 80us, 20us};
+inline constexpr RadioProfile kGfsk2m{2'000'000, 100us, 120us, 20us};
+inline constexpr RadioProfile kGfsk1m{1'000'000, 100us, 120us, 20us};
 inline constexpr RadioProfile kOqpsk250k{250'000, 192us, 320us, 128us};
 
 /// The instants anchor + k * interval, for every integer k.
@@ -107,7 +112,8 @@ struct ListenSettings {
   NodeId address{};
   /// The receiver is on continuously before this instant and samples afterwards.
   Instant continuous_until = kNever;
-  /// When each sample starts, and how long it listens for energy or the start of a frame.
+  /// When each sample starts, rounded to the nearest tick of the sleep timer, and how long it
+  /// listens for energy or the start of a frame.
   PeriodicSchedule samples;
   Duration sample_window{};
   /// How long a sample goes on after either; at most kMaxSampleExtensionCount times this in all.

@@ -34,6 +34,13 @@ class Cpu final : public Clock {
     busy_until_ = get_scenario_time() + cost;
     charged_time_ += cost;
   }
+  /// `cost` is that on a controller.
+  void charge_computation(CpuTime cost) {
+    uncharged_time_ += cost / costs_.speedup;
+    const Duration whole_time = std::chrono::floor<Duration>(uncharged_time_);
+    uncharged_time_ -= whole_time;
+    charge_time(whole_time);
+  }
   /// The charged time that has elapsed, over all boots.
   Duration get_busy_time() const {
     return charged_time_ - (get_scenario_time() - scheduler_.get_time());
@@ -65,6 +72,7 @@ class Cpu final : public Clock {
   radio::LocalClock clock_;  // Its boot_time is a ScenarioTime.
   ScenarioTime busy_until_;
   Duration charged_time_{};
+  CpuTime uncharged_time_{};  // Below 1 us.
   std::uint32_t pending_effect_count_ = 0;
   std::uint32_t power_loss_count_ = 0;
 };

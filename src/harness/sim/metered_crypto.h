@@ -10,36 +10,42 @@ class MeteredCrypto final : public Crypto {
   MeteredCrypto(Crypto& inner, Cpu& cpu) : inner_(inner), cpu_(cpu) {}
 
   Digest compute_hash(ByteParts parts) override {
-    return charge_cost(&CostModel::symmetric_operation).compute_hash(parts);
+    return charge_cost(get_hash_cost(count_bytes(parts), /*is_keyed=*/false)).compute_hash(parts);
   }
   Secret<32> compute_prf(ByteView key, ByteParts parts) override {
-    return charge_cost(&CostModel::symmetric_operation).compute_prf(key, parts);
+    return charge_cost(get_hash_cost(count_bytes(parts), /*is_keyed=*/true))
+        .compute_prf(key, parts);
   }
   void seal_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,
                  ByteView plaintext, MutableByteView output) override {
-    charge_cost(&CostModel::symmetric_operation)
+    charge_cost(get_aead_cost(associated_data.size(), plaintext.size()))
         .seal_aead(key, nonce, associated_data, plaintext, output);
   }
   bool open_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,
                  ByteView sealed, MutableByteView output) override {
-    return charge_cost(&CostModel::symmetric_operation)
+    return charge_cost(get_aead_cost(associated_data.size(), output.size()))
         .open_aead(key, nonce, associated_data, sealed, output);
   }
   PublicKey derive_public_key(const PrivateKey& private_key) override {
-    return charge_cost(&CostModel::x25519).derive_public_key(private_key);
+    return charge_cost(kX25519Cost).derive_public_key(private_key);
   }
   std::optional<Secret<32>> compute_shared_secret(const PrivateKey& private_key,
                                                   const PublicKey& public_key) override {
-    return charge_cost(&CostModel::x25519).compute_shared_secret(private_key, public_key);
+    return charge_cost(kX25519Cost).compute_shared_secret(private_key, public_key);
   }
   bool verify_signature(const RootPublicKey& root_key, ByteView message,
                         const Signature& signature) override {
-    return charge_cost(&CostModel::signature_check).verify_signature(root_key, message, signature);
+    return charge_cost(kSignatureCheckCost).verify_signature(root_key, message, signature);
   }
 
  private:
-  Crypto& charge_cost(Duration CostModel::*operation) {
-    cpu_.charge_time(cpu_.get_costs().*operation);
+  static std::size_t count_bytes(ByteParts parts) {
+    std::size_t byte_count = 0;
+    for (const ByteView part : parts) byte_count += part.size();
+    return byte_count;
+  }
+  Crypto& charge_cost(CpuTime cost) {
+    cpu_.charge_computation(cost);
     return inner_;
   }
 

@@ -38,6 +38,7 @@ SimulatedDisk::~SimulatedDisk() = default;
 
 void SimulatedDisk::read_bytes(std::size_t address, MutableByteView output) {
   flash_.read_bytes(address, output);
+  if (is_metering_reads_) cpu_.charge_computation(get_flash_read_cost(output.size()));
 }
 
 bool SimulatedDisk::write_bytes(std::size_t address, ByteView bytes) {

@@ -37,6 +37,13 @@ class SimulatedDisk final : public Flash {
   bool write_bytes(std::size_t address, ByteView bytes) override;
   EraseProgress step_erase(std::size_t page_index) override;
   bool sync_writes() override;
+  /// Reads take CPU time only during `handler`, so that inspecting a node does not delay it.
+  template <typename Handler>
+  void meter_reads(Handler&& handler) {
+    is_metering_reads_ = true;
+    handler();
+    is_metering_reads_ = false;
+  }
   /// Pumps only.
   PumpStore& get_pump_store();
 
@@ -77,6 +84,7 @@ class SimulatedDisk final : public Flash {
   const Scheduler& scheduler_;
   Cpu& cpu_;
   bool has_written_orders_ = false;
+  bool is_metering_reads_ = false;
   bool is_full_ = false;
   std::uint64_t operation_count_ = 0;
   std::uint64_t interrupted_operation_ = 0;

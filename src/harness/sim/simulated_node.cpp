@@ -8,8 +8,8 @@ namespace {
 
 /// The calendar time of every pump at scenario time 0.
 constexpr WallTime kWallTimeOrigin = std::chrono::sys_days{std::chrono::year{2030} / 1 / 1};
-/// More consecutive handlers than this at one virtual time mean that the firmware spins.
-constexpr int kMaxZeroCostHandlerCount = 1'000'000;
+/// More consecutive past deadlines than this, without any input, mean that the firmware spins.
+constexpr int kMaxPastDeadlineCount = 10'000;
 
 }  // namespace
 
@@ -77,6 +77,13 @@ void SimulatedNode::boot_firmware(DiskMode disk_mode) {
   if (world_.adversary.is_stolen(index_)) attach_thief();
   if (disk_.get_operation_count() > 0) restate_revocations();
 
+  disk_.meter_reads([this] { create_firmware(); });
+  client_.handle_boot(*firmware_, disk_mode);
+  disk_.meter_reads([this] { run_timers(); });
+  run_handlers();
+}
+
+void SimulatedNode::create_firmware() {
   const Platform platform{cpu_, entropy_, crypto_, disk_, firmware_radio_};
   const MeshSettings& settings = world_.run.get_scenario().mesh;
   if (identity_.is_pump()) {
@@ -91,9 +98,6 @@ void SimulatedNode::boot_firmware(DiskMode disk_mode) {
     controller_->set_battery_percent(
         static_cast<std::uint8_t>(100 * site.remaining_charge_fraction));
   }
-  client_.handle_boot(*firmware_, disk_mode);
-  run_timers();
-  run_handlers();
 }
 
 void SimulatedNode::replace_disk(DiskMode disk_mode) {
@@ -180,14 +184,17 @@ void SimulatedNode::run_handlers() {
   region_.set_current_node(index_);
   const ScenarioTime now = region_.get_scheduler().get_time();
   bool is_input_waiting = has_input();
-  for (int count = 0; cpu_.is_idle() && (is_input_waiting || deadline_ <= now); ++count) {
-    if (count == kMaxZeroCostHandlerCount) {
+  while (cpu_.is_idle() && (is_input_waiting || deadline_ <= now)) {
+    disk_.meter_reads([&] {
+      if (is_input_waiting) handle_input();
+      run_timers();
+    });
+    past_deadline_count_ = !is_input_waiting && deadline_ <= now ? past_deadline_count_ + 1 : 0;
+    if (past_deadline_count_ == kMaxPastDeadlineCount) {
       throw std::logic_error(
           fmt::format("run_timers() of node {} keeps returning a past deadline at {} s",
                       identity_.get_id(), to_seconds(now)));
     }
-    if (is_input_waiting) handle_input();
-    run_timers();
     is_input_waiting = has_input();
   }
   if (!is_input_waiting) {
@@ -215,6 +222,7 @@ void SimulatedNode::handle_input() {
   if (const auto result = std::exchange(transmit_result_, std::nullopt)) {
     radio_.end_request();
     if (thief_) return thief_->handle_transmit_result(*firmware_, *result);
+    cpu_.charge_computation(kHandleTransmitResultCost);
     firmware_->handle_transmit_result(*result);
   } else if (!calls_.empty() &&
              (!was_call_last_ || region_.get_medium().get_queued_frames(local_index_).empty())) {
@@ -233,13 +241,19 @@ void SimulatedNode::handle_frame(const ReceivedFrame& frame) {
     if (parsed && world_.should_drop(identity_.get_id(), *parsed)) return;
   }
   if (thief_) return thief_->handle_frame(*firmware_, frame);
+  cpu_.charge_computation(kHandleFrameCost);
   firmware_->handle_frame(frame);
 }
 
 void SimulatedNode::run_timers() {
   if (disk_.take_order_write_flag()) client_.report_state(*firmware_);
   client_.read_inbox(*firmware_);
-  const Instant deadline = thief_ ? thief_->run_timers(*firmware_) : firmware_->run_timers();
+  // A thief may have a faster processor.
+  if (!thief_) cpu_.charge_computation(kRunTimersCost);
+  Instant deadline = thief_ ? thief_->run_timers(*firmware_) : firmware_->run_timers();
+  if (controller_ && deadline > cpu_.get_time() && deadline != kNever) {
+    deadline = radio::round_up_to_tick(deadline);
+  }
   deadline_ = cpu_.to_scenario_time(deadline);
   client_.read_inbox(*firmware_);
 }

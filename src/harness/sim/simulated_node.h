@@ -74,6 +74,7 @@ class SimulatedNode final : private WallClock {
   };
 
   WallTime get_wall_time() override;
+  void create_firmware();
   void replace_disk(DiskMode disk_mode);
   void restate_revocations();
   void attach_thief();
@@ -91,6 +92,7 @@ class SimulatedNode final : private WallClock {
   /// Calls and frames take turns, as in the event loop of fieldmeshd.
   bool was_call_last_ = false;
   bool is_waiting_for_cpu_ = false;
+  int past_deadline_count_ = 0;
   ScenarioTime deadline_ = kMaxTime;
   Node* firmware_ = nullptr;  // `pump_` or `controller_`, while the node runs.
   std::unique_ptr<PumpNode> pump_;
