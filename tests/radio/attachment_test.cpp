@@ -34,13 +34,13 @@ class AttachmentClockTest : public testing::Test {
 
 TEST_F(AttachmentClockTest, JitterDoesNotMoveTheClock) {
   for (int index = 0; index < 100; ++index) send_heartbeat(100us + index % 5 * 20ms);
-  EXPECT_EQ(measure_clock_error(), -100us);
+  EXPECT_LE(std::chrono::abs(measure_clock_error() + 100us), kMaxReceptionError);
 }
 
 TEST_F(AttachmentClockTest, DelayedFirstDatagramIsCorrectedByTheNext) {
   send_heartbeat(300ms);
   send_heartbeat(100us);
-  EXPECT_EQ(measure_clock_error(), -100us);
+  EXPECT_LE(std::chrono::abs(measure_clock_error() + 100us), kMaxReceptionError);
 }
 
 TEST_F(AttachmentClockTest, FollowsASlowHostClock) {

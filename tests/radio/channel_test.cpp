@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <set>
 
 #include "radio/profile_names.h"
 #include "radio/test_field.h"
@@ -53,8 +54,8 @@ bool can_reach(TestField& field, NodeIndex sender, NodeIndex receiver) {
 
 TEST(ChannelTest, FrameAndAcknowledgementFollowTheTimingOfEachProfile) {
   for (const auto& [name, turnaround, frame_airtime, ack_airtime] :
-       {std::tuple{"gfsk-2m", 60us, 1032us, 52us},
-        {"gfsk-1m", 60us, 2064us, 104us},
+       {std::tuple{"gfsk-2m", 100us, 1032us, 52us},
+        {"gfsk-1m", 100us, 2064us, 104us},
         {"oqpsk-250k", 192us, 8256us, 416us}}) {
     TestField field(TestField::make_clique(2), {.profile = find_profile(name).value()});
     EXPECT_EQ(field.run_request(1, make_unicast(1, 0)).status, TransmitStatus::kSent);
@@ -84,7 +85,19 @@ TEST(ChannelTest, ReportsSignalStrengthAndLocalStartTime) {
   field.run_request(1, make_broadcast(1));
   ASSERT_EQ(field.frames[0].size(), 1U);
   EXPECT_EQ(field.frames[0][0].snr_db, 23);
-  EXPECT_EQ(field.frames[0][0].received_at, Instant{660us});
+  EXPECT_LE(std::chrono::abs(field.frames[0][0].received_at - Instant{700us}), 3us);
+}
+
+TEST(ChannelTest, ReportsEachReceptionUpTo3UsEarlyOrLate) {
+  TestField field(TestField::make_clique(2));
+  std::set<std::int64_t> errors_us;
+  for (int trial = 0; trial < 200; ++trial) {
+    field.run_request(1, make_broadcast(1));
+    field.run_for(1ms);
+    errors_us.insert(
+        (field.frames[0].back().received_at - Instant{field.records.back().start_time}).count());
+  }
+  EXPECT_EQ(errors_us, (std::set<std::int64_t>{-3, -2, -1, 0, 1, 2, 3}));
 }
 
 TEST(ChannelTest, DeliveryFollowsTheLogisticCurveAboveTheLockThreshold) {
@@ -221,10 +234,10 @@ TEST(ChannelTest, PowerLossTruncatesTheFrameAndItsInterference) {
   TestField field(TestField::make_clique(3));
   field.medium.configure_listening(2, make_sampling_settings(2));
   field.medium.start_transmit(0, make_broadcast(0));
-  field.run_for(160us);
+  field.run_for(200us);
   field.medium.power_off(0);
   field.run_request(2, make_broadcast(2));
-  EXPECT_EQ(field.records[1].start_time, TestField::kStartTime + 160us + 200us + 60us);
+  EXPECT_EQ(field.records[1].start_time, TestField::kStartTime + 200us + 400us + 100us);
   EXPECT_TRUE(field.frames[1].empty());
   EXPECT_TRUE(field.results[0].empty());
   EXPECT_EQ(field.medium.get_usage(0).transmit_time, 100us);

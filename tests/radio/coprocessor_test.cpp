@@ -25,8 +25,8 @@ TEST_P(UnicastTest, BurstArrivesInOrderAtItsDestinationOnly) {
   }
   EXPECT_TRUE(field.frames[2].empty());
   EXPECT_EQ(field.records.back().channel, GetParam());
-  const Duration call_time = GetParam() == kControlChannel ? 0us : 236us;
-  EXPECT_EQ(field.medium.get_time(), TestField::kStartTime + call_time + 4 * 1204us);
+  const Duration call_time = GetParam() == kControlChannel ? 0us : 316us;
+  EXPECT_EQ(field.medium.get_time(), TestField::kStartTime + call_time + 4 * 1284us);
 }
 
 TEST_P(UnicastTest, FullReceiveQueueAcknowledgesNothing) {
@@ -123,13 +123,23 @@ TEST(CoprocessorTest, CallsRepeatWithAtMostOneSlotOfJitter) {
   field.run_request(0, request);
   for (std::size_t index = 1; index < field.records.size(); ++index) {
     const Duration gap = field.records[index].start_time - field.records[index - 1].start_time;
-    EXPECT_GE(gap, 252us);
-    EXPECT_LE(gap, 332us);
+    EXPECT_GE(gap, 332us);
+    EXPECT_LE(gap, 452us);
     EXPECT_EQ(field.records[index].air_bytes, 8U);
   }
   const Duration span = field.records.back().start_time - field.records.front().start_time;
-  EXPECT_GT(span, 100ms - 332us);
+  EXPECT_GT(span, 100ms - 452us);
   EXPECT_LE(span, 100ms);
+}
+
+TEST(CoprocessorTest, SingleBroadcastStrobeLeavesTimeToRetune) {
+  TestField field(TestField::make_clique(2));
+  for (int trial = 0; trial < 100; ++trial) {
+    field.run_request(0, make_broadcast(0, kDataChannel));
+    field.run_for(1ms);
+  }
+  EXPECT_EQ(field.find_records(FrameType::kBroadcastStrobe).size(), 100U);
+  EXPECT_EQ(field.frames[1].size(), 100U);
 }
 
 TEST(CoprocessorTest, LostAcknowledgementIsRetriedInTheSameVisitWithoutADuplicate) {
@@ -160,7 +170,7 @@ TEST(CoprocessorTest, BothEndsReturnToTheControlChannelWhenTheLinkFails) {
 TEST(CoprocessorTest, SenderDefersToTheAcknowledgementOfAnOverheardFrame) {
   TestField field(TestField::make_clique(3));
   field.medium.start_transmit(0, make_unicast(0, 1));
-  field.run_for(60us + 1032us + 10us);
+  field.run_for(100us + 1032us + 10us);
   field.run_request(2, make_broadcast(2));
   EXPECT_GE(field.records[2].start_time, field.records[1].start_time + 52us);
 }
@@ -172,7 +182,7 @@ TEST(CoprocessorTest, SixteenBusyCarrierSensesFailTheAttempt) {
   TransmitRequest request = make_broadcast(1);
   request.start = {{}, 1us};  // Starts at once, and keeps its backoff window.
   EXPECT_EQ(field.run_request(1, request).status, TransmitStatus::kChannelBusy);
-  EXPECT_EQ(field.medium.get_time(), TestField::kStartTime + 100us + 15 * 80us);
+  EXPECT_EQ(field.medium.get_time(), TestField::kStartTime + 100us + 15 * 120us);
 }
 
 TEST(CoprocessorTest, BackoffWindowGrowsUntilTheCarrierIsClear) {
@@ -226,7 +236,7 @@ TEST(CoprocessorTest, BackoffIsUniformInSlots) {
     field.run_for(1ms);
   }
   ASSERT_EQ(counts.size(), 4U);
-  for (int slot = 0; slot < 4; ++slot) EXPECT_NEAR(counts[60us + slot * 80us], 250, 50);
+  for (int slot = 0; slot < 4; ++slot) EXPECT_NEAR(counts[100us + slot * 120us], 250, 50);
 }
 
 TEST(CoprocessorTest, CancelBeforeTheStartSendsNothingAndGivesOneResult) {

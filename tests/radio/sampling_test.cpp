@@ -5,8 +5,14 @@
 namespace fieldmesh::radio {
 namespace {
 
-constexpr Duration kPhase = 10ms;
-constexpr Duration kSampleCost = 200us + kSampleWindow;
+/// 512 ticks of the sleep timer, so that every sample starts at its scheduled time.
+constexpr Duration kPhase = 15'625us;
+constexpr Duration kSampleCost = 400us + kSampleWindow;
+
+void expect_second_sample(const ReceiverReport& report) {
+  const Instant middle{kPhase + kSampleInterval + kSampleWindow / 2};
+  EXPECT_LE(std::chrono::abs(report.sampled_at - middle), kMaxReceptionError);
+}
 
 /// Node 0 samples at kPhase; the others listen continuously.
 class SamplingTest : public testing::Test {
@@ -30,12 +36,25 @@ class SamplingTest : public testing::Test {
 
 TEST_F(SamplingTest, IdleSamplesCostEnergyButNoEvents) {
   EXPECT_EQ(field.medium.get_next_event_time(), kMaxTime);
-  EXPECT_EQ(measure_listen_time(kPhase - 150us), 50us);
-  EXPECT_EQ(measure_listen_time(32s), 1000 * kSampleCost);
+  EXPECT_EQ(measure_listen_time(kPhase - 150us), 250us);
+  EXPECT_EQ(measure_listen_time(1000 * kSampleInterval), 1000 * kSampleCost);
   const RadioUsage usage = field.medium.get_usage(0);
   EXPECT_EQ(usage.wake_up_count, 1001U);
-  EXPECT_EQ(usage.listen_time + usage.sleep_time, 32s);
-  EXPECT_NEAR(usage.get_charge_millicoulombs(), 0.551 * 5 + 31.449 * 0.003, 1e-9);
+  EXPECT_EQ(usage.listen_time + usage.sleep_time, 1000 * kSampleInterval);
+  EXPECT_NEAR(usage.get_charge_millicoulombs(), 0.4706 * 6.26 + 1001 * 0.001 + 30.379 * 0.003,
+              1e-9);
+}
+
+TEST_F(SamplingTest, SampleStartsAtTheNearestTickOfTheSleepTimer) {
+  MediumTime tick = kPhase;
+  for (const auto& [offset, expected_delay] : {std::pair{-14us, 0us}, {14us, 0us}, {17us, 30us}}) {
+    field.medium.configure_listening(0, make_sampling_settings(0, kPhase + offset));
+    const TransmitRequest request = make_unicast(1, 0, kDataChannel);
+    EXPECT_FALSE(send_at(tick + expected_delay - 1us, request).answered_at);
+    EXPECT_TRUE(send_at(tick + kSampleInterval + expected_delay, request).answered_at);
+    field.run_for(1ms);
+    tick += 2 * kSampleInterval;
+  }
 }
 
 TEST_F(SamplingTest, UsageSeparatesTransmissionAndExcludesTimeWithoutPower) {
@@ -46,13 +65,14 @@ TEST_F(SamplingTest, UsageSeparatesTransmissionAndExcludesTimeWithoutPower) {
   const RadioUsage usage = field.medium.get_usage(1);
   EXPECT_EQ(usage.transmit_time, 1032us);
   EXPECT_EQ(usage.sleep_time, 0us);
-  EXPECT_NEAR(usage.get_charge_millicoulombs(), 5 + 0.001032 * 10, 1e-9);
+  EXPECT_NEAR(usage.get_charge_millicoulombs(), 0.9996 * 6.26 + 0.001 + 0.001032 * (16.4 - 6.26),
+              1e-9);
 }
 
 TEST_F(SamplingTest, AnswersOnlyCallsThatStartInAWindow) {
   MediumTime sample_time = kPhase;
   for (const auto& [offset, is_answered] :
-       {std::pair{-1us, false}, {0us, true}, {350us, true}, {351us, false}}) {
+       {std::pair{-1us, false}, {0us, true}, {470us, true}, {471us, false}}) {
     const TransmitResult result = send_at(sample_time + offset, make_unicast(1, 0, kDataChannel));
     EXPECT_EQ(result.receiver.has_value(), is_answered);
     EXPECT_EQ(result.answered_at == Instant{sample_time + offset}, is_answered);
@@ -87,7 +107,7 @@ TEST_F(SamplingTest, RepetitionForOneIntervalReachesEveryPhase) {
 
 TEST_F(SamplingTest, ListensForOneMoreWindowAfterACallForAnotherNode) {
   send_at(kPhase + 10us, make_unicast(1, 99, kDataChannel));
-  EXPECT_EQ(measure_listen_time(30ms), 200us + 10us + 64us + kSampleWindow);
+  EXPECT_EQ(measure_listen_time(30ms), 400us + 10us + 64us + kSampleWindow);
 }
 
 TEST_F(SamplingTest, SleepsBetweenAnAnnouncementAndItsFrame) {
@@ -102,15 +122,17 @@ TEST_F(SamplingTest, SleepsBetweenAnAnnouncementAndItsFrame) {
     if (record.start_time > kSampleLimit) break;
     sample_end = std::max(sample_end, record.start_time + 60us);
   }
-  EXPECT_EQ(measure_listen_time(40ms), (200us + sample_end - kPhase) + (200us + 10us + 1032us));
+  const Duration early_time =
+      measure_listen_time(45ms) - (400us + sample_end - kPhase) - (400us + 10us + 1032us);
+  EXPECT_GE(early_time, -kMaxReceptionError);
+  EXPECT_LE(early_time, kSleepTimerTick + kMaxReceptionError);
 }
 
 TEST_F(SamplingTest, EnergyAtTheStartExtendsTheWindow) {
   send_at(kPhase - 500us, make_broadcast(1));
   const TransmitResult result = send_at(kPhase + 800us, make_unicast(1, 0, kDataChannel));
   EXPECT_EQ(result.status, TransmitStatus::kSent);
-  EXPECT_EQ(result.receiver.value().sampled_at,
-            Instant{kPhase + kSampleInterval + kSampleWindow / 2});
+  expect_second_sample(result.receiver.value());
 }
 
 TEST_F(SamplingTest, EnergyCountsOnlyIfItLastsForOneMeasurement) {
@@ -131,7 +153,7 @@ TEST_F(SamplingTest, AnswerReportsTheBaseScheduleAndTheLoad) {
   field.medium.configure_listening(0, settings);
   const auto report =
       send_at(kPhase + kSampleInterval / 4, make_unicast(1, 0, kDataChannel)).receiver.value();
-  EXPECT_EQ(report.sampled_at, Instant{kPhase + kSampleInterval + kSampleWindow / 2});
+  expect_second_sample(report);
   EXPECT_EQ(report.load, settings.load);
 }
 
@@ -152,7 +174,7 @@ TEST_F(SamplingTest, LingersAfterAnExchange) {
   const TransmitRequest request = make_unicast(1, 0, kDataChannel);
   send_at(kPhase, request);
   EXPECT_TRUE(send_at(field.medium.get_time() + 3ms, request).answered_at);
-  EXPECT_FALSE(send_at(field.medium.get_time() + 3200us, request).answered_at);
+  EXPECT_FALSE(send_at(field.medium.get_time() + 3280us, request).answered_at);
 }
 
 TEST_F(SamplingTest, ListensContinuouslyUntilTheConfiguredInstant) {
@@ -170,11 +192,12 @@ TEST_F(SamplingTest, SleepingSenderPaysTheWakeUp) {
   field.medium.advance_to(2ms);
   TransmitRequest request = make_broadcast(0);
   field.run_request(0, request);
-  EXPECT_EQ(field.records.back().start_time, 2ms + 200us + 60us);
+  EXPECT_EQ(field.records.back().start_time, 2ms + 400us + 100us);
   request.start = {Instant{106ms}, 100ms};
   field.run_request(0, request);
-  EXPECT_EQ(field.records.back().start_time, 6ms + 60us);
-  EXPECT_EQ(measure_listen_time(9ms), 2 * (200us + 60us));
+  EXPECT_EQ(field.records.back().start_time, 6ms + 100us);
+  // The second wake-up is at 5,584 us, the last tick that leaves it 400 us.
+  EXPECT_EQ(measure_listen_time(9ms), 2 * (400us + 100us) + 16us);
 }
 
 }  // namespace

@@ -7,8 +7,9 @@
 namespace fieldmesh::radio {
 
 inline constexpr std::uint8_t kDataChannel = 7;
-inline constexpr Duration kSampleInterval = 32ms;
-inline constexpr Duration kSampleWindow = 350us;
+/// 1,024 ticks of the sleep timer.
+inline constexpr Duration kSampleInterval = 31'250us;
+inline constexpr Duration kSampleWindow = 470us;
 
 constexpr NodeId get_address(NodeIndex node) { return NodeId{node + 1}; }
 

@@ -66,14 +66,26 @@ TEST(HardwareTest, ChargesControllerCostsAlsoWhenMemoized) {
   Hardware hardware(false);
   for (int round = 0; round < 2; ++round) {
     EXPECT_THAT(hardware.measure_costs(),
-                ElementsAre(30ms, 15ms, 15ms, 100us, 100us, 100us, 100us, 410us, 85ms, 0ms));
+                ElementsAre(28ms, 26ms, 26ms, 182us, 292us, 104us, 104us, 410us, 85ms, 0ms));
   }
 }
 
 TEST(HardwareTest, ChargesPumpCosts) {
   Hardware hardware(true);
   EXPECT_THAT(hardware.measure_costs(),
-              ElementsAre(1500us, 750us, 750us, 5us, 5us, 5us, 5us, 0ms, 0ms, 5ms));
+              ElementsAre(1400us, 1300us, 1300us, 9us, 14us, 5us, 6us, 0ms, 0ms, 5ms));
+}
+
+TEST(HardwareTest, ChargesFlashReadsOnlyInAHandler) {
+  Hardware hardware(false);
+  Bytes<200> record{};
+  Bytes<kRevokedIdBytes> id{};
+  const auto read_flash = [&] {
+    hardware.disk.read_bytes(0, record);
+    hardware.disk.read_bytes(0, id);
+  };
+  EXPECT_EQ(hardware.measure_cost(read_flash), 0us);
+  EXPECT_EQ(hardware.measure_cost([&] { hardware.disk.meter_reads(read_flash); }), 78us + 35us);
 }
 
 TEST(HardwareTest, AppliesEffectsAtCpuTimeUntilPowerLoss) {

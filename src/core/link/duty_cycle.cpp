@@ -86,7 +86,8 @@ void DutyCycle::aim_broadcast(BroadcastMode mode, TransmitRequest& request) cons
     // The frame starts in the middle of a sample.
     const RadioProfile& profile = environment_.settings.profile;
     request.start = get_base_schedule();
-    request.start->anchor += listen_settings_.sample_window / 2 - 2 * profile.turnaround -
+    request.start->anchor += listen_settings_.sample_window / 2 - profile.turnaround -
+                             profile.get_min_countdown() -
                              profile.get_airtime(kBroadcastStrobeBytes) - request.strobe_duration;
     request.backoff_slot_count = 1;
   }

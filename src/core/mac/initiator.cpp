@@ -148,7 +148,7 @@ void Initiator::start_sending() {
   } else {
     phase_ = Phase::kCountingDown;
     const RadioProfile& profile = context_.profile;
-    phase_end_ += profile.turnaround + profile.get_airtime(kBroadcastStrobeBytes);
+    phase_end_ += profile.get_min_countdown() + profile.get_airtime(kBroadcastStrobeBytes);
     send_broadcast_strobe();
   }
 }
@@ -175,7 +175,7 @@ void Initiator::repeat_broadcast_strobe() {
   const RadioInstant now = context_.phy.get_time();
   if (now >= phase_end_) {
     send_next_frame();
-  } else if (get_countdown() < context_.profile.turnaround) {
+  } else if (get_countdown() < context_.profile.get_min_countdown()) {
     set_timer(phase_end_);
   } else if (const std::optional<RadioInstant> deferral = find_repeat_deferral()) {
     wide_gap_count_ = kWideGapCount;

@@ -9,10 +9,6 @@ namespace fieldmesh::mac {
 /// How often one frame is sent during one dwell on a data channel.
 inline constexpr int kMaxTransmissionsPerDwell = 8;
 
-/// How early or late a frame may be. It covers the reception errors of both radios and the
-/// propagation delay, or one error and the relative drift of two clocks over the longest countdown.
-inline constexpr Duration kGuardTime = 10us;
-static_assert(kGuardTime > 2 * kMaxReceptionError);
 /// A timer that wakes the radio expires this long before the radio must listen.
 inline constexpr Duration kWakeUpLeadTime = kWakeUpTime + kSleepTimerTick;
 

@@ -43,6 +43,10 @@ inline constexpr std::size_t kPreambleBytes = 8;
 inline constexpr Duration kSleepTimerTick = 31us;
 /// How early or late a radio may report a reception.
 inline constexpr Duration kMaxReceptionError = 3us;
+/// How early or late a frame may be. It covers the reception errors of both radios and the
+/// propagation delay, or one error and the relative drift of two clocks over the longest countdown.
+inline constexpr Duration kGuardTime = 10us;
+static_assert(kGuardTime > 2 * kMaxReceptionError);
 
 struct RadioProfile {
   std::uint32_t bits_per_second;
@@ -61,6 +65,8 @@ struct RadioProfile {
     return get_airtime(kStrobeBytes) + get_airtime(kPhaseAckBytes) + 2 * turnaround;
   }
   constexpr Duration get_max_strobe_period() const { return get_strobe_period() + backoff_slot; }
+  /// The shortest time from a broadcast strobe to its frame, in which the receivers retune.
+  constexpr Duration get_min_countdown() const { return turnaround + kGuardTime; }
   /// The longest silence between strobes with TransmitRequest::has_short_gaps.
   constexpr Duration get_max_strobe_gap() const { return 2 * turnaround + turnaround / 3; }
   /// The shortest sample that cannot miss them.
