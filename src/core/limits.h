@@ -43,7 +43,7 @@ inline constexpr std::size_t kMaxOrderHeadBytes = 172;
 
 // ---- Storage ----
 
-/// Orders that a node keeps as proofs of its state. Each takes 2 bytes of RAM.
+/// Orders that a node keeps as proofs of its state. Each takes 4 bytes of RAM.
 inline constexpr std::size_t kMaxStoredOrderCount = 512;
 /// Flash for those orders: enough for kMaxRevokedCount ids, however they are split among them.
 inline constexpr std::size_t kMaxStoredOrderBytes = 80'000;

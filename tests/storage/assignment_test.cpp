@@ -37,6 +37,7 @@ TEST_F(AssignmentTest, EveryArrivalOrderGivesOneStateAndEveryChangeRaisesTheEpoc
       ObservedLog node(flash);
       const RevocationState before = node.log.get_state();
       const RevocationState expected = node.log.preview_state(parse_order(order).value());
+      EXPECT_EQ(node.log.preview_epoch(parse_order(order).value()), expected.epoch);
       ASSERT_TRUE(node.receive_order(order));
       EXPECT_EQ(node.log.get_state().digest, expected.digest);
       EXPECT_EQ(expected.epoch > before.epoch, expected.digest != before.digest);

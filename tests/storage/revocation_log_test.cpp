@@ -7,7 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 
-static_assert(sizeof(RevocationLog) <= 3900 + sizeof(WideIdChecksum));
+static_assert(sizeof(RevocationLog) <= 4200 + 2 * sizeof(WideIdChecksum));
 
 class RevocationLogTest : public testing::Test {
  protected:
@@ -44,6 +44,7 @@ TEST_F(RevocationLogTest, PreviewChangesNothing) {
   const Revocations revocations{{NodeId{5}}, 3};
   const auto order = revocations.sign_order();
   const RevocationState preview = log.preview_state(parse_order(order).value());
+  EXPECT_EQ(log.preview_epoch(parse_order(order).value()), preview.epoch);
   expect_model_state();
   model.merge_from(revocations);
   EXPECT_TRUE(model.matches_state(preview));

@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace fieldmesh {
+namespace {
+
+/// Bounds the wait of a last chunk for the bursts before it.
+constexpr int kMaxHoldReplyTimeouts = 2;
+
+}  // namespace
 
 Dissemination::Dissemination(Environment& environment, Links& links, KeyManager& key_manager,
                              OrderFetcher& fetcher, Reconciler& reconciler,
@@ -33,7 +39,7 @@ void Dissemination::restore_tokens() {
 }
 
 RevocationLog::Result Dissemination::submit_order(ByteView order) {
-  verify_held_head();
+  merge_held_chunk();
   const RevocationLog::Result result = key_manager_.submit_order(order);
   const auto head = parse_order(order);
   if (head && result == OrderOutcome::kApplied) relay_new_chunks(head->id, head->bytes);
@@ -49,14 +55,17 @@ void Dissemination::handle_order_broadcast(const Frame& frame) {
       tokens_.try_advance(*head->token);
     refill_budgets();
   }
-  if (!held_head_ || !std::ranges::equal(held_head_->bytes, message->chunk)) {
+  const bool is_held = held_chunk_ && (held_chunk_->is_head()
+                                           ? std::ranges::equal(held_chunk_->bytes, message->chunk)
+                                           : held_chunk_->position.order_id == position.order_id);
+  if (!is_held) {
     // A copy of a known forgery must neither end the wait of the held head nor count as its relay.
     const bool is_head = receiver_.classify_chunk(position) == ChunkRelation::kUnknownHead;
     if (is_head && !receiver_.admit_head(*message, nullptr)) return;
-    verify_held_head();
+    merge_held_chunk();
   }
   flood.record_sender(links_.neighbors.find_session(frame.header.source), position);
-  if (!held_head_) handle_new_broadcast(frame.header.source, *message);
+  if (!held_chunk_) handle_new_broadcast(frame.header.source, *message);
 }
 
 void Dissemination::refill_budgets() {
@@ -68,6 +77,8 @@ void Dissemination::refill_budgets() {
 void Dissemination::handle_new_broadcast(NodeId sender, const OrderChunkMessage& message) {
   const ChunkRelation relation = receiver_.classify_chunk(message.position);
   if (relation == ChunkRelation::kExpected) {
+    if (key_manager_.get_revocations().is_genuine_last_chunk(message.chunk))
+      return hold_last_chunk(sender, message);
     merge_broadcast(sender, message);
   } else if (const auto head = receiver_.admit_head(message, nullptr)) {
     hold_head(sender, message, *head);
@@ -79,30 +90,39 @@ void Dissemination::handle_new_broadcast(NodeId sender, const OrderChunkMessage&
 
 void Dissemination::hold_head(NodeId sender, const OrderChunkMessage& message,
                               const OrderHead& head) {
-  held_head_ = {sender, message.sender_epoch, head.id, OrderChunk(head.bytes),
-                environment_.get_time()};
+  held_chunk_ = {sender, message.sender_epoch, message.position, OrderChunk(head.bytes),
+                 environment_.get_time()};
   if (head.token) wave.start_wave(*head.token, WakeWave::Role::kRelay);
   wave.wake_speculatively();
   if (!head.token || !tokens_.try_use_order_token(*head.token, message.unverified_hop_count))
     return;
   receiver_.expect_forgeries();
   const RevocationLog& revocations = key_manager_.get_revocations();
-  OrderChunkMessage relayed = held_head_->get_message();
+  OrderChunkMessage relayed = held_chunk_->get_message();
   relayed.sender_epoch =
-      (head.chunk_count == 1 ? revocations.preview_state(head) : revocations.get_state()).epoch;
+      head.chunk_count == 1 ? revocations.preview_epoch(head) : revocations.get_state().epoch;
   relayed.unverified_hop_count =
       std::min<std::uint8_t>(message.unverified_hop_count, UINT8_MAX - 1) + 1;
   flood.relay_unverified_head(relayed);
 }
 
-void Dissemination::verify_held_head() {
-  if (!held_head_) return;
-  flood.drop_unverified_head();
-  const HeldHead head = *std::exchange(held_head_, std::nullopt);
-  const OrderChunkMessage message = head.get_message();
-  merge_broadcast(head.sender, message);
+void Dissemination::hold_last_chunk(NodeId sender, const OrderChunkMessage& message) {
+  held_chunk_ = {sender, message.sender_epoch, message.position, OrderChunk(message.chunk),
+                 environment_.get_time()};
+  receiver_.record_progress();
+  wave.record_progress();
+  flood.relay_last_chunk(held_chunk_->get_message());
+  fetcher_.handle_flood_progress(links_.neighbors.find_session(sender), message.sender_epoch);
+}
+
+void Dissemination::merge_held_chunk() {
+  if (!held_chunk_) return;
+  flood.drop_held_chunk();
+  const HeldChunk chunk = *std::exchange(held_chunk_, std::nullopt);
+  const OrderChunkMessage message = chunk.get_message();
+  merge_broadcast(chunk.sender, message);
   if (receiver_.classify_chunk(message.position) == ChunkRelation::kUnknownHead) {
-    flood.forget_head(head.order_id);
+    flood.forget_head(chunk.position.order_id);
   }
 }
 
@@ -117,7 +137,7 @@ void Dissemination::merge_broadcast(NodeId sender, const OrderChunkMessage& mess
 void Dissemination::handle_order_chunk(const AuthenticatedFrame& frame) {
   const auto message = parse_order_chunk_message(frame.payload);
   if (!message) return environment_.count_drop(DropReason::kMalformed);
-  verify_held_head();
+  merge_held_chunk();
   if (!fetcher_.is_awaiting_answer(frame.sender)) return merge_late_answer(frame.sender, *message);
   links_.duty_cycle.record_exchange(frame.sender);
   const ChunkRelation relation = receiver_.classify_chunk(message->position);
@@ -157,7 +177,7 @@ void Dissemination::relay_new_chunks(const OrderId& order_id, ByteView head_byte
 void Dissemination::handle_key_offer(const Frame& frame) {
   const auto offer = parse_key_offer(frame);
   if (!offer) return environment_.count_drop(DropReason::kMalformed);
-  verify_held_head();  // It may revoke the sender.
+  merge_held_chunk();  // It may revoke the sender.
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   key_disseminator.handle_offer(sender, *offer);
   if (!key_manager_.would_adopt(offer->epoch, offer->commitment)) return;
@@ -178,7 +198,7 @@ void Dissemination::handle_key_adoption() {
 
 Instant Dissemination::run_timers(Instant now) {
   refill_budgets();
-  if (now >= get_verification_time()) verify_held_head();
+  if (now >= get_verification_time()) merge_held_chunk();
   ReplacementLimiter& limiter = key_manager_.get_replacement_limiter();
   if (now >= limiter.get_deadline()) {
     const Neighbor* sender = links_.neighbors.find_session(limiter.take_due_sender(now));
@@ -188,9 +208,14 @@ Instant Dissemination::run_timers(Instant now) {
 }
 
 Instant Dissemination::get_verification_time() const {
-  if (!held_head_) return kNever;
+  if (!held_chunk_) return kNever;
+  if (!held_chunk_->is_head()) {
+    const bool is_relayed = flood.get_completion_time() != kNever;
+    return held_chunk_->received_at +
+           (is_relayed ? 0 : kMaxHoldReplyTimeouts) * environment_.get_reply_timeout();
+  }
   // The first bound is for a radio that stays busy. The second lets a strobe start.
-  return held_head_->received_at +
+  return held_chunk_->received_at +
          (flood.has_unverified_head()
               ? environment_.get_reply_timeout()
               : environment_.settings.profile.get_airtime(kMaxAirFrameBytes) / 2);

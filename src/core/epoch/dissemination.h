@@ -33,15 +33,17 @@ class Dissemination {
   Instant get_verification_time() const;
 
  private:
-  /// A broadcast head that waits until the radio has started what runs beside its signature check.
-  struct HeldHead {
+  /// A broadcast chunk whose merge takes long, and so waits for its relay: a head, or the last
+  /// chunk of an order.
+  struct HeldChunk {
     NodeId sender{};
     Epoch sender_epoch{};
-    OrderId order_id{};
+    ExpectedChunk position;
     OrderChunk bytes;
     Instant received_at{};
 
-    OrderChunkMessage get_message() const { return {sender_epoch, {order_id, 0}, bytes}; }
+    bool is_head() const { return position.chunk_index == 0; }
+    OrderChunkMessage get_message() const { return {sender_epoch, position, bytes}; }
   };
 
   void restore_tokens();
@@ -49,7 +51,8 @@ class Dissemination {
   void refill_budgets();
   void handle_new_broadcast(NodeId sender, const OrderChunkMessage& message);
   void hold_head(NodeId sender, const OrderChunkMessage& message, const OrderHead& head);
-  void verify_held_head();
+  void hold_last_chunk(NodeId sender, const OrderChunkMessage& message);
+  void merge_held_chunk();
   void merge_broadcast(NodeId sender, const OrderChunkMessage& message);
   /// On a saturated channel, most answers arrive after the next request has gone to another source.
   void merge_late_answer(const Neighbor& sender, const OrderChunkMessage& message);
@@ -63,7 +66,7 @@ class Dissemination {
   NeighborMonitor& monitor_;
   TokenWindow tokens_;
   OrderReceiver receiver_;
-  std::optional<HeldHead> held_head_;
+  std::optional<HeldChunk> held_chunk_;
 
  public:
   // The sources of frames, in order of priority.

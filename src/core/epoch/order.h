@@ -47,6 +47,9 @@ class OrderLayout {
   /// With an assignment table.
   static constexpr std::size_t kMaxHeaderBytes = kHeaderBytes + 8;
   static constexpr std::size_t kMaxWordCount = kMaxRevokedCount;
+  /// The most words in any chunk.
+  static constexpr std::size_t kChunkWordCount =
+      (kMaxOrderChunkBytes - sizeof(ChunkHash)) / kRevokedIdBytes;
   /// The largest order that consists of its head alone.
   static constexpr std::size_t kMaxSingleChunkIdCount =
       (kMaxOrderHeadBytes - kHeaderBytes - sizeof(Signature)) / kRevokedIdBytes;
@@ -80,14 +83,18 @@ class OrderLayout {
     return (chunk_index == 0 ? header_size_ : get_head_overhead()) + word_index * kRevokedIdBytes +
            chunk_index * sizeof(ChunkHash);
   }
+  /// Returns the index after the last word of the chunk that holds `word_index`.
+  constexpr std::size_t find_chunk_end(std::size_t word_index) const {
+    const std::size_t chunk_index = find_chunk_index(word_index);
+    if (chunk_index + 1 == get_chunk_count()) return word_count_;
+    return count_chained_head_words() + chunk_index * kChunkWordCount;
+  }
   /// `order` has get_total_size() bytes.
   constexpr ByteView get_chunk(ByteView order, std::size_t chunk_index) const {
     return order.subspan(get_chunk_offset(chunk_index), get_chunk_size(chunk_index));
   }
 
  private:
-  static constexpr std::size_t kChunkWordCount =
-      (kMaxOrderChunkBytes - sizeof(ChunkHash)) / kRevokedIdBytes;
   static constexpr std::size_t kChainedChunkBytes =
       kChunkWordCount * kRevokedIdBytes + sizeof(ChunkHash);
 

@@ -37,6 +37,11 @@ void OrderFlood::relay_unverified_head(const OrderChunkMessage& head) {
   schedule_burst();
 }
 
+void OrderFlood::relay_last_chunk(const OrderChunkMessage& last_chunk) {
+  last_chunk_ = last_chunk;
+  relay_order(last_chunk.position.order_id);
+}
+
 void OrderFlood::forget_head(const OrderId& order_id) {
   recent_chunks_.clear();
   if (burst_end_.order_id == order_id) cursor_ = burst_end_ = {};
@@ -70,7 +75,8 @@ std::optional<ExpectedChunk> OrderFlood::find_chunk(const ExpectedChunk& positio
   const std::size_t order_count = receiver_.get_shared_order_count();
   const auto order_index = revocations_.find_readable_order(position.order_id);
   if (!order_index || *order_index >= order_count) return std::nullopt;
-  if (revocations_.read_chunk(*order_index, position.chunk_index)) return position;
+  if (is_last_chunk_held(position) || revocations_.read_chunk(*order_index, position.chunk_index))
+    return position;
   if (*order_index + 1 == order_count) return std::nullopt;
   return ExpectedChunk{revocations_.get_order_id(*order_index + 1), 0};
 }
@@ -114,6 +120,10 @@ Burst OrderFlood::build_burst() {
     return frames;
   }
   for (auto position = find_chunk(cursor_); position; position = find_chunk(burst_end_)) {
+    if (is_last_chunk_held(*position)) {
+      add_chunk(*last_chunk_);
+      break;
+    }
     const std::size_t order_index =
         revocations_.find_readable_order(position->order_id).value_or(0);
     const auto chunk = revocations_.read_chunk(order_index, position->chunk_index);

@@ -4,7 +4,8 @@
 //
 // A head with an unused token is relayed before its signature check, so the checks of all nodes run
 // in parallel instead of adding 30 ms to every hop. The head is public, and nothing else is done
-// with it until it is verified.
+// with it until it is verified. Likewise, the last chunk is relayed before it is stored, because
+// storing it hashes every revoked id.
 #pragma once
 
 #include "core/epoch/order_receiver.h"
@@ -27,10 +28,14 @@ class OrderFlood final : public FrameSource {
   void record_sender(const Neighbor* sender, const ExpectedChunk& position);
   /// The node has gained a verified chunk of `order_id`, or all of them.
   void relay_order(const OrderId& order_id);
-  /// `head` must stay valid until drop_unverified_head(), or until it is sent.
+  /// The bytes of `head` and of `last_chunk` must stay valid until drop_held_chunk().
   void relay_unverified_head(const OrderChunkMessage& head);
+  void relay_last_chunk(const OrderChunkMessage& last_chunk);
   bool has_unverified_head() const { return unverified_head_.has_value(); }
-  void drop_unverified_head() { unverified_head_.reset(); }
+  void drop_held_chunk() {
+    unverified_head_.reset();
+    last_chunk_.reset();
+  }
   /// The head that named `order_id` was refused. The genuine one must still be relayed.
   void forget_head(const OrderId& order_id);
 
@@ -54,6 +59,9 @@ class OrderFlood final : public FrameSource {
   int count_uncovered(const ExpectedChunk& position) const;
   /// Returns the first shared chunk at or after `position`, or nullopt if it has not arrived.
   std::optional<ExpectedChunk> find_chunk(const ExpectedChunk& position) const;
+  bool is_last_chunk_held(const ExpectedChunk& position) const {
+    return last_chunk_ && last_chunk_->position == position;
+  }
   void schedule_burst();
   Burst build_burst();
 
@@ -70,6 +78,7 @@ class OrderFlood final : public FrameSource {
   /// The receivers of the last burst have relayed and verified it by this instant.
   Instant paused_until_{};
   std::optional<OrderChunkMessage> unverified_head_;
+  std::optional<OrderChunkMessage> last_chunk_;
   StaticVector<ChunkSenders, 4 * kMaxBurstFrameCount> recent_chunks_;  // Oldest first.
 };
 

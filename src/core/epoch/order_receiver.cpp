@@ -72,6 +72,11 @@ std::optional<OrderOutcome> OrderReceiver::merge_chunk(const OrderChunkMessage& 
   return *result;
 }
 
+void OrderReceiver::record_progress() {
+  partial_.stalls_at =
+      environment_.get_time() + kStallReplyTimeouts * environment_.get_reply_timeout();
+}
+
 std::size_t OrderReceiver::get_shared_order_count() const {
   return is_partial_order_growing() && partial_.is_first_arrival
              ? revocations_.get_readable_order_count()

@@ -34,6 +34,8 @@ class OrderReceiver {
   /// Verifies and stores a head that admit_head() accepts, or the expected chunk. Returns nullopt
   /// if the chunk is refused or adds nothing. The order may revoke and remove `source`.
   std::optional<OrderOutcome> merge_chunk(const OrderChunkMessage& message, const Neighbor* source);
+  /// A chunk of the partly received order has arrived, and will be merged later.
+  void record_progress();
   /// An order's token is in use, so honest neighbours may relay a few forgeries before checking
   /// them. Those do not count against the budget.
   void expect_forgeries() { forgery_credit_ = kForgeryCredit; }

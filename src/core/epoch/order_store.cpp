@@ -1,5 +1,7 @@
 #include "core/epoch/order_store.h"
 
+#include "core/wire/codec.h"
+
 namespace fieldmesh {
 namespace {
 
@@ -35,6 +37,17 @@ StoredOrder OrderStore::get_order(std::size_t order_index) const {
   return {log_, get_head_position(order_index)};
 }
 
+std::optional<std::size_t> OrderStore::find_order(const OrderId& id) const {
+  const std::uint16_t id_prefix = Reader(id).read_u16();
+  for (std::size_t order_index = get_order_count(); order_index-- > 0;) {
+    if (entries_[order_index].id_prefix == id_prefix &&
+        get_order(order_index).read_order_id() == id) {
+      return order_index;
+    }
+  }
+  return std::nullopt;
+}
+
 std::size_t OrderStore::count_covered_orders(const StoredOrder& order) const {
   std::size_t covered_count = 0;
   for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
@@ -44,15 +57,22 @@ std::size_t OrderStore::count_covered_orders(const StoredOrder& order) const {
 }
 
 bool OrderStore::has_capacity_for(const StoredOrder& order) const {
-  std::size_t order_count = 1;
+  std::size_t order_count = get_order_count() + 1;
   std::size_t stored_bytes = order.count_stored_bytes();
   for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
-    const StoredOrder stored = get_order(order_index);
-    if (order.covers_order(stored)) continue;
-    ++order_count;
-    stored_bytes += stored.count_stored_bytes();
+    stored_bytes += get_order(order_index).count_stored_bytes();
   }
-  return order_count <= kMaxStoredOrderCount && stored_bytes <= kMaxStoredOrderBytes;
+  const auto is_within_limits = [&] {
+    return order_count <= kMaxStoredOrderCount && stored_bytes <= kMaxStoredOrderBytes;
+  };
+  for (std::size_t order_index = 0; order_index < get_order_count() && !is_within_limits();
+       ++order_index) {
+    const StoredOrder stored = get_order(order_index);
+    if (!order.covers_order(stored)) continue;
+    --order_count;
+    stored_bytes -= stored.count_stored_bytes();
+  }
+  return is_within_limits();
 }
 
 bool OrderStore::begin_order(std::size_t chunk_count) {
@@ -74,8 +94,8 @@ StoredOrder OrderStore::view_new_order(ByteView last_chunk) const {
   return {log_, *new_head_position_, last_chunk};
 }
 
-void OrderStore::finish_order() {
-  index_order(*new_head_position_);
+void OrderStore::finish_order(bool has_stored_ids) {
+  index_order(*new_head_position_, has_stored_ids);
   new_head_position_.reset();
   release_unused_pages();
 }
@@ -94,30 +114,35 @@ bool OrderStore::step_maintenance() {
 
 LogPosition OrderStore::get_head_position(std::size_t order_index) const {
   const auto word_offset =
-      static_cast<std::uint16_t>(head_words_[order_index] - to_head_word(log_.get_begin()));
+      static_cast<std::uint16_t>(entries_[order_index].head_word - to_head_word(log_.get_begin()));
   return log_.get_begin() + word_offset * kFlashWordBytes;
 }
 
 void OrderStore::load_orders(std::optional<LogPosition> end) {
   ++load_count_;
-  head_words_.clear();
+  entries_.clear();
   relocation_.reset();
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
     if (end && record->position >= *end) return;
     if (record->type == RecordType::kOrderHead && StoredOrder(log_, record->position).is_intact()) {
-      index_order(record->position);
+      index_order(record->position, /*may_share_ids=*/true);
     }
   }
   release_unused_pages();
 }
 
-void OrderStore::index_order(LogPosition head_position) {
+void OrderStore::index_order(LogPosition head_position, bool may_share_ids) {
   const StoredOrder order(log_, head_position);
   for (std::size_t order_index = get_order_count(); order_index-- > 0;) {
-    if (order.covers_order(get_order(order_index))) head_words_.erase(&head_words_[order_index]);
+    const StoredOrder stored = get_order(order_index);
+    if ((may_share_ids || stored.get_id_count() == 0) && order.covers_order(stored)) {
+      entries_.erase(&entries_[order_index]);
+    }
   }
   // The index can be full only if corruption destroyed an order that had dropped others.
-  if (!head_words_.full()) head_words_.push_back(to_head_word(head_position));
+  if (entries_.full()) return;
+  const OrderId id = order.read_order_id();
+  entries_.push_back({to_head_word(head_position), Reader(id).read_u16()});
 }
 
 std::size_t OrderStore::find_first_in_log() const {
@@ -129,8 +154,8 @@ std::size_t OrderStore::find_first_in_log() const {
 }
 
 void OrderStore::release_unused_pages() {
-  log_.release_pages_before(head_words_.empty() ? new_head_position_.value_or(log_.get_end())
-                                                : get_head_position(find_first_in_log()));
+  log_.release_pages_before(entries_.empty() ? new_head_position_.value_or(log_.get_end())
+                                             : get_head_position(find_first_in_log()));
 }
 
 bool OrderStore::step_compaction() {
@@ -162,7 +187,7 @@ bool OrderStore::copy_next_chunk() {
   if (chunk_index + 1 < order.get_chunk_count()) {
     relocation_ = Relocation{order_index, chunk_index + 1, *head_position};
   } else {
-    head_words_[order_index] = to_head_word(*head_position);
+    entries_[order_index].head_word = to_head_word(*head_position);
     release_unused_pages();
   }
   return true;

@@ -13,10 +13,11 @@ class OrderStore {
   /// With `end`, it has only the orders before that position, and must not be changed.
   explicit OrderStore(Flash& flash, std::optional<LogPosition> end = {});
 
-  std::size_t get_order_count() const { return head_words_.size(); }
+  std::size_t get_order_count() const { return entries_.size(); }
   StoredOrder get_order(std::size_t order_index) const;
+  std::optional<std::size_t> find_order(const OrderId& id) const;
   std::optional<LogPosition> find_newest_position() const {
-    if (head_words_.empty()) return std::nullopt;
+    if (entries_.empty()) return std::nullopt;
     return get_head_position(get_order_count() - 1);
   }
 
@@ -30,7 +31,8 @@ class OrderStore {
   /// Views the new order when all chunks but `last_chunk`, and at least one, are appended.
   StoredOrder view_new_order(ByteView last_chunk) const;
   /// Indexes the new order, whose chunks are all appended, and drops the orders that it covers.
-  void finish_order();
+  /// `has_stored_ids` is false if no stored order lists any of its ids.
+  void finish_order(bool has_stored_ids);
   void abandon_order() { new_head_position_.reset(); }
 
   /// Verifies every checksum and, if one fails, loads the intact orders as a boot would.
@@ -43,6 +45,13 @@ class OrderStore {
   bool step_maintenance();
 
  private:
+  struct IndexEntry {
+    /// The low 16 bits of the head's position in words, which identify it within the region.
+    std::uint16_t head_word = 0;
+    /// The first bytes of the OrderId, so that a search reads few orders.
+    std::uint16_t id_prefix = 0;
+  };
+
   /// An order that is being copied from the start of the log to its end.
   struct Relocation {
     std::size_t order_index = 0;
@@ -52,15 +61,14 @@ class OrderStore {
 
   LogPosition get_head_position(std::size_t order_index) const;
   void load_orders(std::optional<LogPosition> end = {});
-  void index_order(LogPosition head_position);
+  void index_order(LogPosition head_position, bool may_share_ids);
   std::size_t find_first_in_log() const;
   void release_unused_pages();
   bool step_compaction();
   bool copy_next_chunk();
 
   RecordLog log_;
-  /// The low 16 bits of each head's position in words, which identify it within the region.
-  StaticVector<std::uint16_t, kMaxStoredOrderCount> head_words_;
+  StaticVector<IndexEntry, kMaxStoredOrderCount> entries_;
   std::optional<LogPosition> new_head_position_;
   std::optional<Relocation> relocation_;
   std::uint32_t load_count_ = 0;

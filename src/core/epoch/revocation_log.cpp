@@ -3,6 +3,7 @@
 #include <bitset>
 #include <utility>
 
+#include "core/epoch/id_reader.h"
 #include "core/epoch/order_remnants.h"
 #include "core/wire/codec.h"
 
@@ -47,9 +48,13 @@ void insert_ids(const IdBlock& ids, BloomFilter& filter) {
 /// Inserts `id` into the sorted set `ids`, which keeps the smallest. Returns false if `id` is above
 /// all that it keeps.
 bool insert_sorted_id(const EncodedId& id, IdBlock& ids) {
+  if (ids.empty() || ids[ids.size() - 1] < id) {
+    if (ids.full()) return false;
+    ids.push_back(id);
+    return true;
+  }
   EncodedId* const position = std::lower_bound(ids.begin(), ids.end(), id);
-  if (position == ids.end() && ids.full()) return false;
-  if (position != ids.end() && *position == id) return true;
+  if (*position == id) return true;
   if (!ids.full()) ids.push_back(id);
   std::copy_backward(position, ids.end() - 1, ids.end());
   *position = id;
@@ -60,9 +65,11 @@ bool insert_sorted_id(const EncodedId& id, IdBlock& ids) {
 /// `selected_ids` is null for all ids.
 void merge_ids(const StoredOrder& order, const EncodedId& after, IdBlock& ids,
                const IdIndexSet* selected_ids = nullptr) {
-  for (std::size_t index = order.find_upper_bound(after); index < order.get_id_count(); ++index) {
-    if (selected_ids != nullptr && !(*selected_ids)[index]) continue;
-    if (!insert_sorted_id(order.read_id(index), ids)) return;
+  IdReader reader(order);
+  if (reader.seek_id(after)) reader.skip_id();
+  for (; reader.has_id(); reader.skip_id()) {
+    if (selected_ids != nullptr && !(*selected_ids)[reader.get_index()]) continue;
+    if (!insert_sorted_id(reader.peek_id(), ids)) return;
   }
 }
 
@@ -402,24 +409,21 @@ bool RevocationLog::has_sums_of_lost_ids() const {
 
 WideIdChecksum RevocationLog::compute_wide_checksum() const {
   WideIdChecksum checksum = awaited_wide_checksum_;
-  visit_id_blocks(store_, nullptr, [&](const IdBlock& block) {
-    for (const EncodedId& id : block) {
-      if (!is_in_ambiguous_bucket(decode_id(id))) checksum.add_id(decode_id(id));
-    }
-  });
+  for (std::size_t bucket = 0; bucket < WideIdChecksum::kBucketCount; ++bucket) {
+    std::uint64_t& sum = checksum.sums[bucket];
+    const bool is_ambiguous =
+        has_awaited_ids_ && sum != 0 && WideIdChecksum::decode_sum(sum) == kNoNode;
+    if (!is_ambiguous) sum ^= wide_checksum_.sums[bucket];
+  }
   return checksum;
 }
 
 void RevocationLog::await_ids(const WideIdChecksum& checksum, bool is_abandoned) {
   has_lost_ids_ |= has_awaited_ids_;  // `checksum` may lack an identified id.
   // Most buckets are unchanged, and need no elimination.
-  awaited_wide_checksum_ = checksum;
-  visit_id_blocks(store_, nullptr, [&](const IdBlock& block) {
-    for (const EncodedId& id : block) awaited_wide_checksum_.add_id(decode_id(id));
-  });
   std::ranges::transform(
-      awaited_wide_checksum_.sums, checksum.sums, awaited_wide_checksum_.sums.begin(),
-      [](std::uint64_t difference, std::uint64_t sum) { return difference == 0 ? 0 : sum; });
+      wide_checksum_.sums, checksum.sums, awaited_wide_checksum_.sums.begin(),
+      [](std::uint64_t stored_sum, std::uint64_t sum) { return stored_sum == sum ? 0 : sum; });
   has_awaited_ids_ = true;
   is_loss_abandoned_ = is_abandoned;
   update_lost_orders();
@@ -524,6 +528,18 @@ bool RevocationLog::may_have_missed_move(AssignmentTableId previous, NodeId cont
   return !order || order->may_have_moved_since(previous.version, controller, provisioned_pump);
 }
 
+Epoch RevocationLog::preview_epoch(const OrderHead& head) const {
+  assert(head.chunk_count == 1);
+  std::uint32_t revoked_count = state_.revoked_count;
+  for (Reader reader(head.ids); reader.get_remaining_size() != 0;) {
+    if (!is_stored_id(reader.read_node_id())) ++revoked_count;
+  }
+  AssignmentState assignments = state_.assignments;
+  assignments.add_table(head.table_id);
+  return Epoch{revoked_count + std::max(head.rotation_count, state_.rotation_count) +
+               assignments.get_epoch_increment()};
+}
+
 RevocationState RevocationLog::preview_state(const OrderHead& head) const {
   assert(head.chunk_count == 1);
   const StoredOrder order(head, head.bytes);
@@ -582,6 +598,11 @@ RevocationLog::Result RevocationLog::add_chunk(ByteView chunk) {
   return result;
 }
 
+bool RevocationLog::is_genuine_last_chunk(ByteView chunk) const {
+  return is_expecting_last_chunk() && partial_order_->is_written &&
+         ChunkVerifier(partial_order_->verifier).verify_chunk(crypto_, chunk).has_value();
+}
+
 std::optional<ExpectedChunk> RevocationLog::get_expected_chunk() const {
   if (!partial_order_) return std::nullopt;
   return ExpectedChunk{partial_order_->id, partial_order_->verifier.get_next_index()};
@@ -608,10 +629,7 @@ OrderId RevocationLog::get_order_id(std::size_t order_index) const {
 }
 
 std::optional<std::size_t> RevocationLog::find_order(const OrderId& id) const {
-  for (std::size_t order_index = get_order_count(); order_index-- > 0;) {
-    if (get_order_id(order_index) == id) return order_index;
-  }
-  return std::nullopt;
+  return store_.find_order(id);
 }
 
 std::optional<OrderChunk> RevocationLog::read_chunk(std::size_t order_index,
@@ -640,16 +658,20 @@ void RevocationLog::refresh_state() {
   oversized_orders_.clear();
   summary_.id_counts = {};
   id_checksum_ = {};
+  wide_checksum_ = {};
   visit_id_blocks(store_, nullptr, [this](const IdBlock& block) {
-    insert_ids(block, filter_);
-    for (const EncodedId& id : block) {
-      summary_.count_id(decode_id(id));
-      id_checksum_.add_id(decode_id(id));
-    }
+    for (const EncodedId& id : block) summarize_id(decode_id(id));
   });
   is_loss_abandoned_ = false;
   has_lost_ids_ = true;  // Until update_lost_orders() finds otherwise.
   set_state(compute_state(nullptr));
+}
+
+void RevocationLog::summarize_id(NodeId id) {
+  filter_.insert_id(id);
+  summary_.count_id(id);
+  id_checksum_.add_id(id);
+  wide_checksum_.add_id(id);
 }
 
 void RevocationLog::set_state(const RevocationState& state) {
@@ -841,24 +863,28 @@ RevocationLog::Result RevocationLog::store_verified_chunk(ByteView chunk) {
 
 /// `order` is durable but not indexed yet, so its new ids are those that the store lacks.
 OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const RevocationState& next) {
-  std::size_t id_index = 0;
-  visit_id_blocks(store_, nullptr, [&](const IdBlock& known_ids) {
-    for (; id_index < order.get_id_count(); ++id_index) {
-      const EncodedId id = order.read_id(id_index);
+  IdReader reader(order);
+  const auto add_new_ids = [&](const IdBlock& known_ids) {
+    for (; reader.has_id(); reader.skip_id()) {
+      const EncodedId& id = reader.peek_id();
       if (known_ids.full() && id > known_ids[known_ids.size() - 1]) return;
       if (std::binary_search(known_ids.begin(), known_ids.end(), id)) continue;
-      filter_.insert_id(decode_id(id));
-      summary_.count_id(decode_id(id));
-      id_checksum_.add_id(decode_id(id));
+      summarize_id(decode_id(id));
       observer_.on_revocation(decode_id(id));
     }
-  });
+  };
+  const bool has_stored_ids = next.revoked_count - state_.revoked_count != order.get_id_count();
+  if (has_stored_ids) {
+    visit_id_blocks(store_, nullptr, add_new_ids);
+  } else {
+    add_new_ids({});
+  }
   // The orders that `order` covers show which of its ids are old, so the search precedes their
   // drop.
   if (awaited_state_ &&
       completes_state(flash_, crypto_, store_, order, *awaited_state_, next.rotation_count))
     awaited_state_.reset();
-  store_.finish_order();
+  store_.finish_order(has_stored_ids);
   unproven_digest_.reset();
   oversized_orders_.clear();
   if (next.epoch == state_.epoch) {

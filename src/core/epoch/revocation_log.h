@@ -109,8 +109,11 @@ class RevocationLog {
   bool may_have_missed_move(AssignmentTableId previous, NodeId controller,
                             NodeId provisioned_pump) const;
 
-  /// Returns the state that a single-chunk order would produce. It verifies and stores nothing.
+  /// Returns the state that a single-chunk order would produce. It verifies and stores nothing,
+  /// but hashes every stored id.
   RevocationState preview_state(const OrderHead& head) const;
+  /// Returns the epoch of that state. It only searches for the order's own ids.
+  Epoch preview_epoch(const OrderHead& head) const;
 
   /// Returns the digest of the state of epoch 0.
   StateDigest compute_empty_digest() const;
@@ -127,6 +130,8 @@ class RevocationLog {
   [[nodiscard]] Result add_chunk(ByteView chunk);
   std::optional<ExpectedChunk> get_expected_chunk() const;
   bool is_expecting_last_chunk() const;
+  /// True if `chunk` completes the order that is partly written. It stores nothing.
+  bool is_genuine_last_chunk(ByteView chunk) const;
 
   /// Orders are indexed oldest first. Applying one drops those that it covers. After a restart, an
   /// order that compaction has moved counts as added when it was moved.
@@ -167,6 +172,7 @@ class RevocationLog {
                         const RevocationState& next) const;
   bool would_hide_awaited_state(const StoredOrder& order, const RevocationState& next);
   Result search_verified_ids(ByteView ids);
+  void summarize_id(NodeId id);
   void set_state(const RevocationState& state);
   bool is_in_awaited_bucket(NodeId id) const {
     return has_awaited_ids_ && awaited_wide_checksum_.get_sum(id) != 0;
@@ -210,7 +216,8 @@ class RevocationLog {
   StateFloor summary_;         // Describes state_ exactly.
   StateFloor floor_;
   IdChecksum id_checksum_;
-  IdChecksum awaited_checksum_;  // Zero in each bucket whose ids are all stored.
+  WideIdChecksum wide_checksum_;  // Of the stored ids.
+  IdChecksum awaited_checksum_;   // Zero in each bucket whose ids are all stored.
   /// The same. If the only lost id of a bucket is identified, the sum covers only that id.
   WideIdChecksum awaited_wide_checksum_;
   bool has_awaited_ids_ = false;  // It has a sum that is not zero.

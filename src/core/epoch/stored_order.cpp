@@ -1,5 +1,6 @@
 #include "core/epoch/stored_order.h"
 
+#include "core/epoch/id_reader.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
@@ -37,19 +38,31 @@ OrderId StoredOrder::read_order_id() const {
 }
 
 EncodedId StoredOrder::read_id(std::size_t word_index) const {
+  EncodedId id;
+  read_words(word_index, id);
+  return id;
+}
+
+void StoredOrder::read_ids(std::size_t first_index, IdRun& ids) const {
+  ids.resize(std::min(get_layout().find_chunk_end(first_index), get_id_count()) - first_index);
+  read_words(first_index,
+             {reinterpret_cast<std::uint8_t*>(ids.begin()), ids.size() * sizeof(EncodedId)});
+}
+
+/// The words are in one chunk.
+void StoredOrder::read_words(std::size_t first_index, MutableByteView output) const {
   const OrderLayout layout = get_layout();
-  const std::size_t offset = layout.get_word_offset(word_index);
+  const std::size_t offset = layout.get_word_offset(first_index);
   const std::size_t offset_from_end = layout.get_total_size() - offset;
   if (offset_from_end <= unwritten_suffix_.size()) {
-    return Reader(unwritten_suffix_.last(offset_from_end)).read_array<EncodedId>();
+    std::ranges::copy(unwritten_suffix_.last(offset_from_end).first(output.size()), output.begin());
+    return;
   }
   const std::size_t head_bytes = layout.get_chunk_size(0);
   const std::size_t chunk_index =
       offset < head_bytes ? 0 : 1 + (offset - head_bytes) / kMaxOrderChunkBytes;
-  EncodedId id;
   log_->read_payload(get_chunk_position(chunk_index), offset - layout.get_chunk_offset(chunk_index),
-                     id);
-  return id;
+                     output);
 }
 
 std::size_t StoredOrder::find_upper_bound(const EncodedId& id, std::size_t low,
@@ -128,8 +141,9 @@ bool StoredOrder::covers_order(const StoredOrder& other) const {
   if (other.header_.rotation_count > header_.rotation_count ||
       other.header_.id_count > header_.id_count)
     return false;
-  for (std::size_t id_index = 0; id_index < other.header_.id_count; ++id_index) {
-    if (!contains_id(other.read_id(id_index))) return false;
+  IdReader own_ids(*this);
+  for (IdReader other_ids(other); other_ids.has_id(); other_ids.skip_id()) {
+    if (!own_ids.seek_id(other_ids.peek_id())) return false;
   }
   return true;
 }

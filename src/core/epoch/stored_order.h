@@ -9,6 +9,8 @@ namespace fieldmesh {
 /// A node id as orders hold it. It is big-endian, so it sorts like the id.
 using EncodedId = Bytes<kRevokedIdBytes>;
 NodeId decode_id(const EncodedId& id);
+/// Consecutive ids of one chunk.
+using IdRun = StaticVector<EncodedId, OrderLayout::kChunkWordCount>;
 
 /// The word indexes of the ids that an assignment table maps to one pump.
 struct AssignmentGroup {
@@ -40,10 +42,14 @@ class StoredOrder {
   OrderId read_order_id() const;
   /// The revoked ids are the first get_id_count() words.
   EncodedId read_id(std::size_t word_index) const;
+  /// Reads the revoked ids from `first_index` to the end of its chunk.
+  void read_ids(std::size_t first_index, IdRun& ids) const;
   /// Returns the index of the first id above `id`, or get_id_count().
   std::size_t find_upper_bound(const EncodedId& id) const {
     return find_upper_bound(id, 0, get_id_count());
   }
+  /// The same among the words in [low, high), which ascend.
+  std::size_t find_upper_bound(const EncodedId& id, std::size_t low, std::size_t high) const;
   bool contains_id(const EncodedId& id) const;
   AssignmentTableId get_table_id() const { return header_.table_id; }
   /// The first group starts at get_id_count(), and each further one at the end of the previous.
@@ -69,7 +75,7 @@ class StoredOrder {
 
  private:
   OrderLayout get_layout() const { return header_.get_layout(); }
-  std::size_t find_upper_bound(const EncodedId& id, std::size_t low, std::size_t high) const;
+  void read_words(std::size_t first_index, MutableByteView output) const;
   bool is_in_group(const AssignmentGroup& group, NodeId id) const;
   std::size_t get_payload_bytes(std::size_t chunk_index) const;
   LogPosition get_chunk_position(std::size_t chunk_index) const;

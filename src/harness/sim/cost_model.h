@@ -28,8 +28,10 @@ inline constexpr CpuTime kRunTimersCost = 225us;
 // Flash::read_bytes(), with the checksum and decoding that its caller does with the bytes.
 inline constexpr CpuTime kFlashReadCallCost = 4us;
 inline constexpr CpuTime kFlashReadByteCost = 370ns;
-/// A read of one revoked id, with the work of locating and merging it.
+/// A read of one revoked id, with the work of locating it.
 inline constexpr CpuTime kRevokedIdReadCost = 35us;
+/// Adding a newly revoked id to the filter and the checksums.
+inline constexpr CpuTime kNewIdCost = 7us;
 
 constexpr std::int64_t count_blocks(std::size_t byte_count, std::size_t block_bytes) {
   return static_cast<std::int64_t>((byte_count + block_bytes - 1) / block_bytes);

@@ -130,9 +130,11 @@ void NodeClient::on_epoch_retired(Epoch epoch) {
 }
 
 void NodeClient::on_revocation(NodeId id) {
-  if (revoked_ids_ && revoked_at_ == cpu_.get_scenario_time()) return revoked_ids_->push_back(id);
-  revoked_ids_ = std::make_shared<std::vector<NodeId>>(1, id);
+  const bool is_consecutive = revoked_ids_ && revoked_at_ == cpu_.get_scenario_time();
+  cpu_.charge_computation(kNewIdCost);
   revoked_at_ = cpu_.get_scenario_time();
+  if (is_consecutive) return revoked_ids_->push_back(id);
+  revoked_ids_ = std::make_shared<std::vector<NodeId>>(1, id);
   cpu_.emit_effect([this, ids = revoked_ids_] {
     revoked_ids_.reset();
     submit_report([ids](const ReportContext& context) {

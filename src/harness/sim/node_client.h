@@ -59,7 +59,7 @@ class NodeClient final : public Observer {
   InboxCursor inbox_cursor_{};  // The last message whose delivery is in the history.
   InboxCursor read_cursor_{};   // Ahead of it while deliveries are deferred.
   std::list<Offer> unanswered_offers_;
-  /// The revocations of one instant share an effect, because an order may have thousands.
+  /// Consecutive revocations share an effect, because an order may have thousands.
   std::shared_ptr<std::vector<NodeId>> revoked_ids_;
   ScenarioTime revoked_at_{};
 };
