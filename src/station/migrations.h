@@ -145,9 +145,12 @@ inline constexpr const char* kMigrationToVersion5 = R"sql(
 CREATE TABLE move_history (table_version INTEGER NOT NULL, moved_ids BLOB NOT NULL) STRICT;
 )sql";
 
+inline constexpr const char* kMigrationToVersion6 = R"sql(
+)sql";
+
 /// The script at index N migrates version N to version N + 1.
 inline constexpr std::array kMigrations{kMigrationToVersion1, kMigrationToVersion2,
                                         kMigrationToVersion3, kMigrationToVersion4,
-                                        kMigrationToVersion5};
+                                        kMigrationToVersion5, kMigrationToVersion6};
 
 }  // namespace fieldmesh::station
