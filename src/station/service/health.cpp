@@ -21,6 +21,7 @@ void inspect_database(StationContext& station, Health& health) {
       std::filesystem::space(directory.get_root()).available +
       page_bytes * database.query_integer<std::uintmax_t>("PRAGMA freelist_count");
   health.incidents = load_incidents(database, health.time);
+  health.losses = load_reading_losses(database, health.time);
   health.clock_fault = station.clock.find_fault(database, load_uptime_record(directory.get_root()));
 }
 
@@ -158,8 +159,8 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
        check_key_suspects(controllers, health.node ? health.node->key_suspect : kNoNode),
        has_table},
       {"identity_cloned", "critical", check_clones(controllers, health.time), has_table},
-      {"readings_lost", "warning", check_lost_readings(health.incidents), has_database},
-      {"readings_unverified", "warning", check_unverified_gaps(health.incidents), has_database},
+      {"readings_lost", "warning", check_lost_readings(health.losses), has_database},
+      {"readings_unverified", "warning", check_unverified_gaps(health.losses), has_database},
       {"refill_in_progress", "warning", check_refill(controllers), has_table},
       {"outbox_filling", "warning", check_outboxes(controllers, health.time), has_table},
       {"irrigation_interrupted", "warning", check_interruptions(health.incidents), has_database},

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "station/service/controller_alarms.h"
+#include "station/service/reading_alarms.h"
 #include "station/service/station_context.h"
 
 namespace fieldmesh::station {
@@ -15,6 +16,7 @@ struct Health {
   std::optional<std::string> storage_error;
   SiteListCache::Snapshot sites;
   Incidents incidents;
+  ReadingLosses losses;
   std::uintmax_t database_bytes = 0;
   std::uintmax_t write_ahead_log_bytes = 0;
   /// Includes the pages that pruning has freed inside the database.
