@@ -63,9 +63,9 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
   const AccessToken mqtt_token(directory.get_mqtt_token_path());
   const FileDescriptor lock = unwrap_result(
       add_context("a pump can have only one station", lock_path(directory.get_http_token_path())));
+  const sigset_t stop_signals = block_stop_signals();
   HttpServer server(station, http_token, options.http);
 
-  const sigset_t stop_signals = block_stop_signals();
   std::stop_source stop_source;
   std::vector<std::future<void>> tasks;
   if (!broker.host.empty()) {
@@ -78,11 +78,7 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
                                std::chrono::days(*options.retained_day_count),
                                stop_source.get_token()));
   }
-  std::thread([&server] {
-    server.serve_requests();
-    spdlog::error("the listening socket failed: {}", describe_errno());
-    std::quick_exit(kExitFailure);
-  }).detach();
+  std::thread([&server] { server.serve_requests(); }).detach();
   print_url(server.get_url(), http_token, directory.get_http_token_path(), output);
 
   int signal_number = 0;

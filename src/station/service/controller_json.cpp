@@ -61,23 +61,36 @@ Json encode_site_row(NodeId id, const SiteIndex& sites) {
                       geo_position ? Json(geo_position->longitude) : Json()});
 }
 
-Json encode_controller_rows(const ControllerTable& table, const SiteIndex& sites,
-                            const PumpStore& store, PumpClient& pump) {
-  Json rows = Json::array();
+Json encode_controller_row(NodeId id, const ControllerTable& table, const SiteIndex& sites,
+                           const PumpStore& store, PumpClient& pump) {
+  const ControllerEntry& entry = table.entries.at(id);
+  const Site* site = sites.find_site(id);
+  Json row = encode_site_row(id, sites);
+  row.push_back(get_state_name(entry));
+  row.push_back(encode_optional(entry.last_seen_at));
+  row.push_back(encode_optional(entry.battery_percent));
+  row.push_back(encode_optional(entry.epoch));
+  row.push_back(site && site->id == id ? Json(site->replaced_ids) : Json::array());
+  row.push_back(encode_last_valve_command(id, store));
+  row.push_back(encode_current_valve_state(id, table, store, pump));
+  row.push_back(site && site->id == id ? site->block : "");
+  row.push_back(entry.diagnostics ? encode_diagnostics(*entry.diagnostics) : Json());
+  return row;
+}
+
+/// Serializes `document`, whose last member is an array, with one more element in that array for
+/// each controller. A tree of all of them would take ten times the memory of their text.
+template <typename Encoder>
+std::string serialize_with_controllers(const Json& document, const ControllerTable& table,
+                                       Encoder encode_controller) {
+  constexpr std::string_view kEnd = "]}";
+  std::string text = serialize_json(document);
+  text.resize(text.size() - kEnd.size());
   for (const auto& [id, entry] : table.entries) {
-    const Site* site = sites.find_site(id);
-    Json& row = rows.emplace_back(encode_site_row(id, sites));
-    row.push_back(get_state_name(entry));
-    row.push_back(encode_optional(entry.last_seen_at));
-    row.push_back(encode_optional(entry.battery_percent));
-    row.push_back(encode_optional(entry.epoch));
-    row.push_back(site && site->id == id ? Json(site->replaced_ids) : Json::array());
-    row.push_back(encode_last_valve_command(id, store));
-    row.push_back(encode_current_valve_state(id, table, store, pump));
-    row.push_back(site && site->id == id ? site->block : "");
-    row.push_back(entry.diagnostics ? encode_diagnostics(*entry.diagnostics) : Json());
+    if (!text.ends_with('[')) text += ',';
+    text += serialize_json(encode_controller(id));
   }
-  return rows;
+  return text += kEnd;
 }
 
 Json convert_to_object(const Json& row) {
@@ -104,22 +117,26 @@ Json encode_feature(const Json& row, Role role) {
 
 }  // namespace
 
-Json encode_controllers(const ControllerTable& table, const SiteIndex& sites,
-                        const PumpStore& store, PumpClient& pump) {
-  return {{"time_us", client::to_microseconds(get_system_time())},
-          {"epoch", table.epoch},
-          {"pump", convert_to_object(encode_site_row(table.pump_id, sites))},
-          {"columns", kColumnNames},
-          {"rows", encode_controller_rows(table, sites, store, pump)}};
+std::string encode_controllers(const ControllerTable& table, const SiteIndex& sites,
+                               const PumpStore& store, PumpClient& pump) {
+  return serialize_with_controllers(
+      {{"time_us", client::to_microseconds(get_system_time())},
+       {"epoch", table.epoch},
+       {"pump", convert_to_object(encode_site_row(table.pump_id, sites))},
+       {"columns", kColumnNames},
+       {"rows", Json::array()}},
+      table, [&](NodeId id) { return encode_controller_row(id, table, sites, store, pump); });
 }
 
-Json encode_geojson(const ControllerTable& table, const SiteIndex& sites, const PumpStore& store,
-                    PumpClient& pump) {
-  Json features = Json::array({encode_feature(encode_site_row(table.pump_id, sites), Role::kPump)});
-  for (const Json& row : encode_controller_rows(table, sites, store, pump)) {
-    features.push_back(encode_feature(row, Role::kController));
-  }
-  return {{"type", "FeatureCollection"}, {"features", std::move(features)}};
+std::string encode_geojson(const ControllerTable& table, const SiteIndex& sites,
+                           const PumpStore& store, PumpClient& pump) {
+  const Json pump_feature = encode_feature(encode_site_row(table.pump_id, sites), Role::kPump);
+  return serialize_with_controllers(
+      {{"type", "FeatureCollection"}, {"features", Json::array({pump_feature})}}, table,
+      [&](NodeId id) {
+        return encode_feature(encode_controller_row(id, table, sites, store, pump),
+                              Role::kController);
+      });
 }
 
 Json encode_rotation(const ControllerTable& table, const SiteIndex& sites, bool is_farm_complete) {

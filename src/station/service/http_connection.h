@@ -1,57 +1,79 @@
+// Only http_connection.cpp and http_listener.cpp include this, because Beast compiles slowly.
 #pragma once
 
-#include <httplib.h>
+// Boost 1.74 uses std::exchange without including its header.
+#include <utility>
+// Keeps clang-format from sorting the includes.
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/buffer_body.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/serializer.hpp>
+#include <boost/beast/http/string_body.hpp>
 
-#include "host/file.h"
-#include "station/service/request_buffer.h"
+#include "station/service/http_message.h"
 
 namespace fieldmesh::station {
 
-/// The socket of one request. As the library's stream, it reads from the buffered request, and
-/// buffers the part of the response that the socket does not take at once.
-class HttpConnection final : public httplib::Stream {
+/// One request and its response. No function blocks, and all run on the socket's thread.
+class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
   using SteadyTime = std::chrono::steady_clock::time_point;
+  using RequestCallback = std::function<void(HttpConnection&)>;
 
-  explicit HttpConnection(FileDescriptor socket) : socket_(std::move(socket)) {}
+  enum class State { kReceiving, kReceived, kHandling, kSending, kClosed };
 
-  /// Does not block. Returns true once no more of the request will be read.
-  bool receive_request();
-  const RequestBuffer& get_request() const { return request_; }
-  /// When the kernel received the last byte of the request, to about 10 ms.
+  /// `on_received` is called once the state is kReceived. `chunk_readers` runs
+  /// HttpResponse::read_chunk.
+  HttpConnection(boost::asio::ip::tcp::socket socket, boost::asio::thread_pool& chunk_readers,
+                 RequestCallback on_received);
+
+  /// Parses what the kernel has received so far, and the rest when it arrives. Answers a request
+  /// that is malformed or exceeds a limit.
+  void receive_request();
+  /// Changes the state from kReceived to kHandling.
+  HttpRequest take_request();
+  void send_response(HttpResponse response);
+  void close_socket();
+
+  State get_state() const { return state_; }
+  /// Both are valid from kReceived on.
+  bool is_query() const { return is_query_; }
   SteadyTime get_arrival_time() const { return arrival_time_; }
-
-  /// Makes write() wait for the client, so that a response of any length needs little memory.
-  void enable_streaming() { is_streaming_ = true; }
-  /// Does not block. Returns true once the response is sent and the client has closed its end;
-  /// closing a socket with unread input would reset it, and could discard the response.
-  bool finish_response();
-  std::size_t get_unsent_size() const { return output_.size() - sent_size_; }
-
-  /// When the connection was accepted, or the socket last took a part of the response.
+  /// When the connection was accepted, or last sent a part of its response.
   SteadyTime get_progress_time() const { return progress_time_; }
-  bool is_timed_out(SteadyTime now) const;
-
-  ssize_t read(char* data, std::size_t size) override;
-  ssize_t write(const char* data, std::size_t size) override;
-  bool is_readable() const override { return true; }
-  bool is_writable() const override { return !has_failed_; }
-  void get_remote_ip_and_port(std::string& address, int& port) const override;
-  void get_local_ip_and_port(std::string& address, int& port) const override;
-  socket_t socket() const override { return socket_.get(); }
+  /// The body or chunk that is being sent, or null.
+  const std::string* get_unsent_body() const { return response_.body.get(); }
 
  private:
-  void send_output();
+  using ErrorCode = boost::system::error_code;
 
-  FileDescriptor socket_;
-  RequestBuffer request_;
-  std::size_t read_size_ = 0;
-  std::string output_;
-  std::size_t sent_size_ = 0;
-  bool is_streaming_ = false;
-  bool has_failed_ = false;
+  ErrorCode read_available_bytes();
+  void refuse_request(ErrorCode error);
+  void set_body_buffer(bool is_last);
+  void write_response();
+  void read_next_chunk();
+  /// Closing a socket with unread input would reset it, and could discard the response.
+  void discard_input();
+
+  boost::asio::ip::tcp::socket socket_;
+  boost::asio::thread_pool& chunk_readers_;
+  RequestCallback on_received_;
+  State state_ = State::kReceiving;
   SteadyTime progress_time_ = std::chrono::steady_clock::now();
+
+  boost::beast::flat_buffer input_;
+  std::optional<boost::beast::http::request_parser<boost::beast::http::string_body>> parser_;
+  std::size_t header_size_ = 0;
+  bool is_awaiting_input_ = false;
+  bool is_query_ = false;
+  bool is_head_ = false;
   SteadyTime arrival_time_;
+
+  HttpResponse response_;
+  boost::beast::http::response<boost::beast::http::buffer_body> message_;
+  boost::beast::http::response_serializer<boost::beast::http::buffer_body> serializer_{message_};
 };
 
 }  // namespace fieldmesh::station

@@ -7,41 +7,57 @@
 #include "host/credential.h"
 #include "station/service/controller_json.h"
 #include "station/service/csv_export.h"
-#include "station/service/header_limited_server.h"
 #include "station/service/metrics.h"
 #include "station/service/receive_time.h"
-#include "station/service/web_assets.h"
 
 namespace fieldmesh::station {
 namespace {
 
-using httplib::Request;
-using httplib::Response;
 using Semaphore = std::counting_semaphore<>;
 
-/// An export occupies a thread for as long as its client takes.
+/// An export keeps the database open for as long as its client takes.
 constexpr int kMaxExportCount = 4;
 /// A ping or an order occupies a thread while it waits for the mesh.
 constexpr int kMaxPingCount = 24;
 constexpr int kMaxOrderCount = 8;
 /// Early in a rotation, the whole list of unconfirmed controllers takes megabytes.
 constexpr std::size_t kListedControllerCount = 1000;
+constexpr std::string_view kControllerPrefix = "/api/v1/controllers/";
 
-void set_json_content(Response& response, const Json& json,
-                      const char* content_type = "application/json") {
-  response.set_content(serialize_json(json), content_type);
-}
-
-NodeId get_path_controller(const Request& request) {
-  if (const auto id = parse_node_id(request.matches.str(1))) return *id;
+NodeId get_path_controller(const HttpRequest& request) {
+  const std::string_view rest = std::string_view(request.path).substr(kControllerPrefix.size());
+  if (const auto id = parse_node_id(rest.substr(0, rest.find('/')))) return *id;
   throw ServiceError(kBadRequest, "the controller must be an id from 1 to {}", kMaxNodeId);
 }
 
-std::string get_bearer_token(const Request& request) {
-  constexpr std::string_view kScheme = "bearer ";
-  const std::string header = request.get_header_value("Authorization");
-  return to_lower_case(header).starts_with(kScheme) ? header.substr(kScheme.size()) : "";
+/// Refuses a parameter that is repeated or not among `names`.
+void check_parameters(const HttpRequest& request, const std::set<std::string>& names) {
+  for (const auto& [name, value] : request.parameters) {
+    if (!names.contains(name)) {
+      throw ServiceError(kBadRequest, "unknown parameter {}{}", name,
+                         request.is_query() ? "" : "; a POST takes its fields in the body");
+    }
+    if (request.parameters.count(name) > 1) throw ServiceError(kBadRequest, "{} is repeated", name);
+  }
 }
+
+/// Limits how many requests of one kind are in progress. Copies share the limit.
+class ConcurrencyLimit {
+ public:
+  explicit ConcurrencyLimit(int max_count)
+      : max_count_(max_count), permits_(std::make_shared<Semaphore>(max_count)) {}
+
+  /// The request counts until the result is destroyed. Throws ServiceError at the limit.
+  std::shared_ptr<void> acquire_permit() const {
+    if (!permits_->try_acquire())
+      throw ServiceError(kLimitExceeded, "{} such requests are already running", max_count_);
+    return {nullptr, [permits = permits_](void* /*pointer*/) { permits->release(); }};
+  }
+
+ private:
+  int max_count_;
+  std::shared_ptr<Semaphore> permits_;
+};
 
 /// The inputs of the functions in controller_json.h.
 struct ControllerSnapshot {
@@ -57,25 +73,26 @@ struct ControllerSnapshot {
   ControllerTable table;
 };
 
-void serve_status(StationContext& station, const Request& /*request*/, Response& response) {
-  set_json_content(response, encode_status(collect_health(station)));
+HttpResponse serve_status(StationContext& station, const HttpRequest& /*request*/) {
+  return make_json_response(encode_status(collect_health(station)));
 }
 
-void serve_metrics(StationContext& station, const Request& /*request*/, Response& response) {
-  response.set_content(format_metrics(collect_health(station)), "text/plain; version=0.0.4");
+HttpResponse serve_metrics(StationContext& station, const HttpRequest& /*request*/) {
+  return make_response(format_metrics(collect_health(station)), "text/plain; version=0.0.4");
 }
 
-void serve_controllers(StationContext& station, const Request& /*request*/, Response& response) {
+HttpResponse serve_controllers(StationContext& station, const HttpRequest& /*request*/) {
   ControllerSnapshot snapshot(station);
-  set_json_content(
-      response, encode_controllers(snapshot.table, *snapshot.sites, snapshot.store, snapshot.pump));
+  return make_response(
+      encode_controllers(snapshot.table, *snapshot.sites, snapshot.store, snapshot.pump),
+      "application/json");
 }
 
-void serve_map(StationContext& station, const Request& /*request*/, Response& response) {
+HttpResponse serve_map(StationContext& station, const HttpRequest& /*request*/) {
   ControllerSnapshot snapshot(station);
-  set_json_content(response,
-                   encode_geojson(snapshot.table, *snapshot.sites, snapshot.store, snapshot.pump),
-                   "application/geo+json");
+  return make_response(
+      encode_geojson(snapshot.table, *snapshot.sites, snapshot.store, snapshot.pump),
+      "application/geo+json");
 }
 
 client::Lockout query_lockout(StationContext& station, PumpClient& pump) {
@@ -86,43 +103,39 @@ client::Lockout query_lockout(StationContext& station, PumpClient& pump) {
   return lockout;
 }
 
-void serve_rotation(StationContext& station, const Request& /*request*/, Response& response) {
-  // HeaderLimitedServer allows for one connection to the node in each request.
+HttpResponse serve_rotation(StationContext& station, const HttpRequest& /*request*/) {
+  // A lane allows for one connection to the node in each thread.
   ControllerSnapshot snapshot(station);
   const client::Lockout lockout = query_lockout(station, snapshot.pump);
-  set_json_content(response,
-                   encode_rotation(snapshot.table, *snapshot.sites, lockout.is_complete()));
+  return make_json_response(
+      encode_rotation(snapshot.table, *snapshot.sites, lockout.is_complete()));
 }
 
-void serve_lockout(StationContext& station, const Request& request, Response& response) {
-  if (request.params.size() > request.params.count("all"))
-    throw ServiceError(kBadRequest, "the only parameter is all");
+HttpResponse serve_lockout(StationContext& station, const HttpRequest& request) {
+  check_parameters(request, {"all"});
   PumpClient pump(station.directory);
-  set_json_content(response, client::encode_lockout(
-                                 query_lockout(station, pump),
-                                 request.has_param("all") ? SIZE_MAX : kListedControllerCount));
+  return make_json_response(client::encode_lockout(
+      query_lockout(station, pump),
+      request.parameters.contains("all") ? SIZE_MAX : kListedControllerCount));
 }
 
-void serve_valve_status(StationContext& station, const Request& request, Response& response) {
+HttpResponse serve_valve_status(StationContext& station, const HttpRequest& request) {
   const NodeId controller = get_path_controller(request);
-  set_json_content(response,
-                   station.commands.send_to_controller(
-                       controller, {{"method", "valve_status"}, {"controller", controller}}));
+  return make_json_response(station.commands.send_to_controller(
+      controller, {{"method", "valve_status"}, {"controller", controller}}));
 }
 
-void serve_valves(StationContext& station, const Request& request, Response& response) {
-  if (request.params.size() > (request.has_param("block") ? 1 : 0)) {
-    throw ServiceError(kBadRequest, "the only parameter is block");
-  }
-  const auto block =
-      request.has_param("block") ? std::optional(request.get_param_value("block")) : std::nullopt;
-  set_json_content(response, station.commands.send_to_group(block, {{"method", "valve_status"}}));
+HttpResponse serve_valves(StationContext& station, const HttpRequest& request) {
+  check_parameters(request, {"block"});
+  std::optional<std::string> block;
+  if (!request.parameters.empty()) block = request.parameters.begin()->second;
+  return make_json_response(station.commands.send_to_group(block, {{"method", "valve_status"}}));
 }
 
-void serve_readings(StationContext& station, const Request& request, Response& response) {
+HttpResponse serve_readings(StationContext& station, const HttpRequest& request) {
   const auto sites = station.sites.get_snapshot().index;
   const Database database = station.directory.open_database();
-  ReadingQuery query = parse_reading_query(request.params, *sites, database);
+  ReadingQuery query = parse_reading_query(request.parameters, *sites, database);
   const std::size_t page_size = query.filter.max_count;
   query.filter.max_count = page_size + 1;
   const auto readings = query_readings(database, *sites, query);
@@ -131,56 +144,28 @@ void serve_readings(StationContext& station, const Request& request, Response& r
   for (const StoredMessage& reading : readings) {
     if (page.size() < page_size) page.push_back(encode_reading(reading, *sites));
   }
-  set_json_content(response,
-                   {{"readings", std::move(page)}, {"has_more", readings.size() > page_size}});
+  return make_json_response(
+      {{"readings", std::move(page)}, {"has_more", readings.size() > page_size}});
 }
 
-void serve_gaps(StationContext& station, const Request& /*request*/, Response& response) {
-  set_json_content(response, encode_gaps(station.directory.open_database(),
-                                         *station.sites.get_snapshot().index));
+HttpResponse serve_gaps(StationContext& station, const HttpRequest& /*request*/) {
+  return make_json_response(
+      encode_gaps(station.directory.open_database(), *station.sites.get_snapshot().index));
 }
 
-/// After a failure the response lacks its final chunk, so the client sees that it is incomplete.
-bool write_csv_chunk(CsvExport& csv, httplib::DataSink& sink) {
-  try {
-    const std::string chunk = csv.read_chunk();
-    if (!chunk.empty()) return sink.write(chunk.data(), chunk.size());
-    sink.done();
-    return true;
-  } catch (const std::exception& exception) {
-    spdlog::error("export failed: {}", exception.what());
-    return false;
-  }
-}
-
-void serve_csv(StationContext& station, const std::shared_ptr<Semaphore>& export_permits,
-               const Request& request, Response& response) {
-  if (request.has_param("limit")) throw ServiceError(kBadRequest, "an export takes no limit");
+HttpResponse serve_csv(const ConcurrencyLimit& limit, StationContext& station,
+                       const HttpRequest& request) {
+  if (request.parameters.contains("limit"))
+    throw ServiceError(kBadRequest, "an export takes no limit");
   const auto sites = station.sites.get_snapshot().index;
   const auto csv =
-      std::make_shared<CsvExport>(station.directory.open_database(), sites, request.params);
-  if (!export_permits->try_acquire()) {
-    throw ServiceError(kLimitExceeded, "{} exports are already running", kMaxExportCount);
-  }
-  response.set_header("Content-Disposition", "attachment; filename=readings.csv");
-  response.set_chunked_content_provider(
-      "text/csv; charset=utf-8",
-      [csv](std::size_t /*offset*/, httplib::DataSink& sink) {
-        return write_csv_chunk(*csv, sink);
-      },
-      [export_permits](bool /*is_complete*/) { export_permits->release(); });
+      std::make_shared<CsvExport>(station.directory.open_database(), sites, request.parameters);
+  return {.headers = {{"Content-Type", "text/csv; charset=utf-8"},
+                      {"Content-Disposition", "attachment; filename=readings.csv"}},
+          .read_chunk = [csv, permit = limit.acquire_permit()] { return csv->read_chunk(); }};
 }
 
-void serve_asset(const Request& request, Response& response) {
-  const std::string path = request.path == "/" ? "/index.html" : request.path;
-  for (const WebAsset& asset : get_web_assets()) {
-    if (asset.url_path != path) continue;
-    return response.set_content(asset.contents.data(), asset.contents.size(), asset.content_type);
-  }
-  response.status = 404;
-}
-
-Json submit_order(StationContext& station, const Request& request) {
+Json submit_order(StationContext& station, const HttpRequest& request) {
   client::Request body(request.body);
   const auto text = body.take_required<std::string>("order");
   body.reject_unknown_fields();
@@ -193,91 +178,106 @@ Json submit_order(StationContext& station, const Request& request) {
       .call_method({{"method", "submit"}, {"order", order}}, client::kDefaultSubmitTimeout);
 }
 
-Json ping_controller(StationContext& station, const Request& request) {
+Json ping_controller(StationContext& station, const HttpRequest& request) {
   if (!request.body.empty()) client::Request(request.body).reject_unknown_fields();
   return PumpClient(station.directory)
       .call_method({{"method", "ping"}, {"controller", get_path_controller(request)}},
                    client::kDefaultPingTimeout);
 }
 
-CommandSource get_command_source(const Request& request) {
-  const SteadyTime time = HeaderLimitedServer::get_arrival_time(request);
+CommandSource get_command_source(const HttpRequest& request) {
+  const SteadyTime time = request.arrival_time;
   return {CommandChannel::kHttp, {time - kArrivalResolution, time + kArrivalResolution}};
 }
 
 template <MessageKind kKind>
-Json submit_command(StationContext& station, const Request& request) {
+Json submit_command(StationContext& station, const HttpRequest& request) {
   client::Request body(request.body);
   const auto id = body.take_optional<std::string>("id");
   return station.commands.execute_command(get_command_source(request), kKind,
                                           get_path_controller(request), id, body);
 }
 
-Json submit_group_command(StationContext& station, const Request& request) {
+Json submit_group_command(StationContext& station, const HttpRequest& request) {
   client::Request body(request.body);
   const auto id = body.take_optional<std::string>("id");
   return station.commands.execute_group_command(get_command_source(request), id, body);
 }
 
+HttpResponse make_mutation_response(const HttpRequest& request, const Json& result) {
+  spdlog::info("POST {} from {}: {}", request.path, request.remote_address,
+               serialize_json(result.value("counts", result)));
+  return make_json_response(result);
+}
+
+template <HttpResponse (*kHandler)(StationContext&, const HttpRequest&)>
+HttpResponse serve_without_parameters(StationContext& station, const HttpRequest& request) {
+  check_parameters(request, {});
+  return kHandler(station, request);
+}
+
 /// Refuses a request while `max_count` others are in `handler`.
-auto limit_concurrency(Json (*handler)(StationContext&, const Request&), int max_count) {
-  return [=, permits = std::make_shared<Semaphore>(max_count)](StationContext& station,
-                                                               const Request& request) {
-    if (!permits->try_acquire())
-      throw ServiceError(kLimitExceeded, "{} such requests are already running", max_count);
-    const std::shared_ptr<Semaphore> permit(permits.get(),
-                                            [](Semaphore* semaphore) { semaphore->release(); });
+auto limit_concurrency(Json (*handler)(StationContext&, const HttpRequest&), int max_count) {
+  return [handler, limit = ConcurrencyLimit(max_count)](StationContext& station,
+                                                        const HttpRequest& request) {
+    const auto permit = limit.acquire_permit();
     return handler(station, request);
   };
 }
 
-template <void (*kHandler)(StationContext&, const Request&, Response&)>
-void serve_without_parameters(StationContext& station, const Request& request, Response& response) {
-  if (!request.params.empty())
-    throw ServiceError(kBadRequest, "unknown parameter {}", request.params.begin()->first);
-  kHandler(station, request, response);
-}
-
 }  // namespace
 
-void add_http_routes(httplib::Server& server, StationContext& station, const AccessToken& token) {
-  const auto add_query = [&](const std::string& pattern, auto handler, auto... arguments) {
-    server.Get(pattern, std::bind_front(handler, std::ref(station), arguments...));
-  };
-  const auto add_mutation = [&](const std::string& pattern, auto handler) {
-    server.Post(pattern, [&station, &token, handler](const Request& request, Response& response) {
-      token.check_candidate(get_bearer_token(request));
-      // `request.params` would include a body that has curl's default content type.
-      if (const auto index = request.target.find('?'); index < request.target.size() - 1) {
-        throw ServiceError(kBadRequest, "unknown parameter {}; a POST takes its fields in the body",
-                           request.target.substr(index + 1));
-      }
-      const Json result = handler(station, request);
-      spdlog::info("POST {} from {}: {}", request.path, request.remote_addr,
-                   result.value("counts", result).dump());
-      set_json_content(response, result);
-    });
-  };
-  // Repetitions are bounded because std::regex recurses for each character.
-  const std::string controller_pattern = R"(/api/v1/controllers/(\d{1,20}))";
+bool HttpRoute::matches_request(const HttpRequest& request) const {
+  if (method != (request.is_query() ? "GET" : request.method)) return false;
+  const std::size_t id_index = path.find('*');
+  if (id_index == std::string_view::npos) return request.path == path;
+  const std::size_t id_end = request.path.find_first_not_of("0123456789", id_index);
+  return request.path.starts_with(path.substr(0, id_index)) && id_end != std::string::npos &&
+         request.path.substr(id_end) == path.substr(id_index + 1);
+}
 
-  add_query("/api/v1/status", serve_without_parameters<serve_status>);
-  add_query("/api/v1/controllers", serve_without_parameters<serve_controllers>);
-  add_query(R"(/api/v1/map\.geojson)", serve_without_parameters<serve_map>);
-  add_query("/api/v1/lockout", serve_lockout);
-  add_query("/api/v1/rotation", serve_without_parameters<serve_rotation>);
-  add_query(controller_pattern + "/valve", serve_without_parameters<serve_valve_status>);
-  add_query("/api/v1/valves", serve_valves);
-  add_query("/api/v1/readings", serve_readings);
-  add_query(R"(/api/v1/readings\.csv)", serve_csv, std::make_shared<Semaphore>(kMaxExportCount));
-  add_query("/api/v1/gaps", serve_without_parameters<serve_gaps>);
-  add_query("/metrics", serve_metrics);
-  add_mutation("/api/v1/valves", submit_group_command);
-  add_mutation("/api/v1/orders", limit_concurrency(submit_order, kMaxOrderCount));
-  add_mutation(controller_pattern + "/valve", submit_command<MessageKind::kValve>);
-  add_mutation(controller_pattern + "/messages", submit_command<MessageKind::kApplication>);
-  add_mutation(controller_pattern + "/ping", limit_concurrency(ping_controller, kMaxPingCount));
-  server.Get("/.{0,100}", serve_asset);
+std::vector<HttpRoute> list_http_routes(StationContext& station) {
+  std::vector<HttpRoute> routes;
+  const auto add_query = [&](std::string_view path, HttpLane lane, auto handler,
+                             bool is_shareable = true) {
+    routes.push_back(
+        {"GET", path, lane,
+         [&station, handler](const HttpRequest& request, const HttpResponder& respond) {
+           respond(handler(station, request));
+         },
+         is_shareable});
+  };
+  const auto add_mutation = [&](std::string_view path, HttpLane lane, auto handler) {
+    routes.push_back(
+        {"POST", path, lane,
+         [&station, handler](const HttpRequest& request, const HttpResponder& respond) {
+           check_parameters(request, {});
+           respond(make_mutation_response(request, handler(station, request)));
+         }});
+  };
+
+  add_query("/api/v1/status", HttpLane::kHealth, serve_without_parameters<serve_status>);
+  add_query("/metrics", HttpLane::kHealth, serve_metrics);
+  add_query("/api/v1/controllers", HttpLane::kNode, serve_without_parameters<serve_controllers>);
+  add_query("/api/v1/map.geojson", HttpLane::kNode, serve_without_parameters<serve_map>);
+  add_query("/api/v1/lockout", HttpLane::kNode, serve_lockout);
+  add_query("/api/v1/rotation", HttpLane::kNode, serve_without_parameters<serve_rotation>);
+  add_query("/api/v1/controllers/*/valve", HttpLane::kNode,
+            serve_without_parameters<serve_valve_status>);
+  add_query("/api/v1/valves", HttpLane::kNode, serve_valves);
+  add_query("/api/v1/readings", HttpLane::kDatabase, serve_readings);
+  add_query("/api/v1/readings.csv", HttpLane::kDatabase,
+            std::bind_front(serve_csv, ConcurrencyLimit(kMaxExportCount)), /*is_shareable=*/false);
+  add_query("/api/v1/gaps", HttpLane::kDatabase, serve_without_parameters<serve_gaps>);
+  add_mutation("/api/v1/valves", HttpLane::kCommand, submit_group_command);
+  add_mutation("/api/v1/controllers/*/valve", HttpLane::kCommand,
+               submit_command<MessageKind::kValve>);
+  add_mutation("/api/v1/controllers/*/messages", HttpLane::kCommand,
+               submit_command<MessageKind::kApplication>);
+  add_mutation("/api/v1/orders", HttpLane::kMesh, limit_concurrency(submit_order, kMaxOrderCount));
+  add_mutation("/api/v1/controllers/*/ping", HttpLane::kMesh,
+               limit_concurrency(ping_controller, kMaxPingCount));
+  return routes;
 }
 
 }  // namespace fieldmesh::station

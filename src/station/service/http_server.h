@@ -1,8 +1,9 @@
 #pragma once
 
 #include "station/service/access_token.h"
-#include "station/service/header_limited_server.h"
-#include "station/service/station_context.h"
+#include "station/service/http_listener.h"
+#include "station/service/http_routes.h"
+#include "station/service/request_queue.h"
 
 namespace fieldmesh::station {
 
@@ -11,20 +12,27 @@ struct HttpOptions {
   std::vector<std::string> allowed_hosts;
 };
 
+/// Checks the source and the token of each request, and runs its route in the route's lane.
 class HttpServer {
  public:
-  /// Binds the listening socket.
+  /// Binds the listening socket, and starts the threads of the lanes.
   HttpServer(StationContext& station, const AccessToken& token, const HttpOptions& options);
 
   /// Has no trailing slash.
   const std::string& get_url() const { return url_; }
-  /// Returns only if the listening socket fails.
-  void serve_requests() { server_.serve_connections(); }
+  /// Never returns.
+  void serve_requests() { listener_->serve_connections(); }
 
  private:
-  void bind_socket(const std::string& address);
+  void dispatch_request(HttpRequest request, const HttpResponder& responder);
+  /// Returns the refusal, if any.
+  std::optional<HttpResponse> check_token(const HttpRequest& request) const;
 
-  HeaderLimitedServer server_;
+  const AccessToken& token_;
+  const std::vector<std::string> allowed_hosts_;
+  const std::vector<HttpRoute> routes_;
+  std::optional<HttpListener> listener_;
+  std::map<HttpLane, RequestQueue> queues_;
   std::string url_;
 };
 

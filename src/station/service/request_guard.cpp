@@ -2,7 +2,7 @@
 
 #include <asio/ip/address.hpp>
 
-#include "station/service/service_error.h"
+#include "host/text.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -13,41 +13,49 @@ std::string get_host_name(const std::string& authority) {
 }
 
 // DNS rebinding needs a name that the attacker controls, which an IP address is not.
-bool is_host_allowed(const std::string& name, const std::vector<std::string>& allowed_hosts) {
+void check_host(const std::string& authority, const std::vector<std::string>& allowed_hosts) {
+  const std::string name = get_host_name(authority);
   std::error_code error;
   asio::ip::make_address(name, error);
-  return !error || name == "localhost" ||
-         std::any_of(allowed_hosts.begin(), allowed_hosts.end(),
-                     [&](const std::string& host) { return to_lower_case(host) == name; });
+  if (!error || name == "localhost" ||
+      std::any_of(allowed_hosts.begin(), allowed_hosts.end(),
+                  [&](const std::string& host) { return to_lower_case(host) == name; }))
+    return;
+  throw ServiceError("forbidden", "host {:?} is not allowed; see --allow-host", authority);
 }
 
-bool is_cross_origin(const httplib::Request& request, const std::string& authority) {
-  if (request.has_header("Origin")) {
-    const std::string origin = to_lower_case(request.get_header_value("Origin"));
-    if (origin != "http://" + authority && origin != "https://" + authority) return true;
-  }
-  // Other sites may link to the console. A page on another port counts as same-site.
-  const std::string site = request.get_header_value("Sec-Fetch-Site");
-  return request.path != "/" && (site == "cross-site" || site == "same-site");
+[[noreturn]] void refuse_cross_origin_request() {
+  throw ServiceError("forbidden", "cross-origin requests are not allowed");
+}
+
+/// A proxy replaces Host or drops its port, so only the browser can tell that `origin` is the
+/// station's. It sends Sec-Fetch-Site only over TLS and to loopback addresses. It sends a custom
+/// header to another origin only after a CORS preflight, which the station never grants.
+bool is_origin_confirmed(const HttpRequest& request, const std::string& origin) {
+  return request.get_header("sec-fetch-site") == "same-origin" ||
+         to_lower_case(request.get_header("fieldmesh-origin")) == origin;
 }
 
 }  // namespace
 
-void check_request_headers(const httplib::Request& request,
-                           const std::vector<std::string>& allowed_hosts) {
-  const std::string authority = to_lower_case(request.get_header_value("Host"));
-  if (!is_host_allowed(get_host_name(authority), allowed_hosts)) {
-    throw ServiceError("forbidden", "host {:?} is not allowed; see --allow-host", authority);
-  }
-  if (is_cross_origin(request, authority)) {
-    throw ServiceError("forbidden", "cross-origin requests are not allowed");
-  }
-  // The library applies its size limit only to Content-Length.
-  if (request.has_header("Transfer-Encoding") || request.has_header("Content-Encoding") ||
-      (request.method != "GET" && request.method != "HEAD" &&
-       !request.has_header("Content-Length"))) {
-    throw ServiceError(kBadRequest, "a body must have a Content-Length and no encoding");
-  }
+void check_request_source(const HttpRequest& request, const std::vector<std::string>& allowed_hosts,
+                          bool is_static_file) {
+  const std::string host = to_lower_case(request.get_header("host"));
+  check_host(host, allowed_hosts);
+  // Other sites may link to the console. A page on another port counts as same-site.
+  const std::string site = request.get_header("sec-fetch-site");
+  if (request.path != "/" && (site == "cross-site" || site == "same-site"))
+    refuse_cross_origin_request();
+
+  if (!request.headers.contains("origin")) return;
+  const std::string origin = to_lower_case(request.get_header("origin"));
+  if (!origin.starts_with("http://") && !origin.starts_with("https://"))
+    refuse_cross_origin_request();
+  const std::string authority = origin.substr(origin.find("//") + 2);
+  if (authority == host) return;
+  // The request for a script module has an Origin, but cannot have a custom header.
+  if (!is_static_file && !is_origin_confirmed(request, origin)) refuse_cross_origin_request();
+  check_host(authority, allowed_hosts);
 }
 
 }  // namespace fieldmesh::station
