@@ -61,6 +61,8 @@ struct InboxMessage {
   Payload payload;
   /// Only in a pump's inbox: when the source accepted the message, to about a second.
   PumpTime sent_at{};
+  /// How far `sent_at` can be wrong; zero if that is unknown.
+  std::chrono::duration<std::uint32_t, std::milli> sent_error{};
 };
 
 enum class SendError : std::uint8_t {

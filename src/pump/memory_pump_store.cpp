@@ -21,6 +21,10 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
       gaps_.erase(std::next(last).base());
     }
   }
+  for (const ReadingRange& range : batch.ranges) {
+    ranges_[{range.source, range.first}] = range;
+    if (range.get_count() == 0) ranges_.erase({range.source, range.first});
+  }
   if (batch.borrowed_ids) borrowed_ids_ = *batch.borrowed_ids;
   if (batch.table_version) table_version_ = batch.table_version;
   if (batch.move_history) move_history_ = *batch.move_history;
@@ -50,6 +54,15 @@ std::vector<Command> MemoryPumpStore::load_queued_commands() const {
   std::copy_if(commands_.begin(), commands_.end(), std::back_inserter(queued),
                [](const Command& command) { return command.state == MessageState::kQueued; });
   return queued;
+}
+
+std::vector<ReadingRange> MemoryPumpStore::load_ranges(NodeId source) const {
+  std::vector<ReadingRange> ranges;
+  for (auto entry = ranges_.lower_bound({source, {}});
+       entry != ranges_.end() && entry->first.first == source; ++entry) {
+    ranges.push_back(entry->second);
+  }
+  return ranges;
 }
 
 std::optional<ControllerRow> MemoryPumpStore::find_controller(NodeId id) const {

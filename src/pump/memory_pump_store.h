@@ -25,6 +25,7 @@ class MemoryPumpStore : public PumpStore {
   std::optional<std::uint16_t> load_table_version() const override { return table_version_; }
   MoveHistory load_move_history() const override { return move_history_; }
   HeardDeviceMap load_heard_devices() const override { return heard_devices_; }
+  std::vector<ReadingRange> load_ranges(NodeId source) const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
   std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const override;
   std::vector<MessageRange> list_closed_ranges(NodeId source) const override;
@@ -41,6 +42,7 @@ class MemoryPumpStore : public PumpStore {
   std::map<NodeId, ControllerRow> controllers_;
   std::map<std::pair<NodeId, StreamId>, ClosedStream> closed_streams_;
   std::vector<MessageGap> gaps_;
+  std::map<std::pair<NodeId, MessageId>, ReadingRange> ranges_;
   std::set<NodeId> borrowed_ids_;
   std::optional<std::uint16_t> table_version_;
   MoveHistory move_history_;

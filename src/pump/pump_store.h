@@ -10,6 +10,7 @@
 #include "core/valve/valve_message.h"
 #include "pump/heard_devices.h"
 #include "pump/move_history.h"
+#include "pump/reading_range.h"
 #include "pump/wall_clock.h"
 
 namespace fieldmesh {
@@ -98,6 +99,8 @@ struct PumpBatch {
   HeardDeviceMap heard_devices;
   /// These controllers have shown that the store lacks messages that this pump has acknowledged.
   std::set<NodeId> refilling_ids;
+  /// Applied in this order. Each is inserted or replaced by (source, first); an empty one deletes.
+  std::vector<ReadingRange> ranges;
 };
 
 /// PumpNode groups its writes in memory, so a store holds only committed state. A read that fails
@@ -115,6 +118,9 @@ class PumpStore {
   virtual std::optional<std::uint16_t> load_table_version() const = 0;
   virtual MoveHistory load_move_history() const = 0;
   virtual HeardDeviceMap load_heard_devices() const = 0;
+
+  /// Returns them in any order, without ControllerRecord::open_range applied.
+  virtual std::vector<ReadingRange> load_ranges(NodeId /*source*/) const { return {}; }
 
   virtual std::optional<ControllerRow> find_controller(NodeId id) const = 0;
   virtual std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const = 0;

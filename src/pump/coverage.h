@@ -1,0 +1,38 @@
+// Gives every interval of a controller's history one state. See docs/transport.md#coverage.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "pump/reading_range.h"
+
+namespace fieldmesh {
+
+enum class CoverageState : std::uint8_t { kComplete, kPending, kElsewhere, kMissing, kUnverified };
+enum class CoverageAlarm : std::uint8_t { kNone, kReadingsLost, kReadingsUnverified };
+
+/// A restart after which the sequence numbers do not continue raises no alarm up to this length.
+inline constexpr Duration kMaxRestartDuration = std::chrono::minutes{5};
+
+struct CoverageInterval {
+  CoverageState state = CoverageState::kUnverified;
+  /// As in ReadingRange. Both are zero if the state is kUnverified.
+  MessageId first;
+  SequenceNumber end{};
+  /// Send times. Where a range has none, its neighbour's is the bound. Zero is unknown or open.
+  PumpTime from{};
+  PumpTime to{};
+  NodeId holder{};
+  CoverageAlarm alarm = CoverageAlarm::kNone;
+  /// As in ReadingRange. Between two ranges, it is that of the later one.
+  PumpTime detected_at{};
+
+  std::size_t get_count() const { return end - first.sequence; }
+  bool operator==(const CoverageInterval&) const = default;
+};
+
+/// `ranges` are all those of one controller, in any order. The result is oldest first, as far as
+/// send times and sequence numbers show. Its first and its last interval are kUnverified.
+std::vector<CoverageInterval> compute_coverage(std::span<const ReadingRange> ranges);
+
+}  // namespace fieldmesh

@@ -1,0 +1,58 @@
+// What a pump knows about a run of one controller's messages. See docs/transport.md#coverage.
+#pragma once
+
+#include <vector>
+
+#include "core/transport/stream_series.h"
+
+namespace fieldmesh {
+
+/// The values are stored.
+enum class RangeState : std::uint8_t {
+  /// Committed on this disk, in send order.
+  kStored = 0,
+  /// Committed on this disk as MessageKind::kUnordered.
+  kUnordered = 1,
+  /// This pump is responsible for them, and the controller's next inventory or messages settle it.
+  kPending = 2,
+  /// Another pump is responsible for them.
+  kElsewhere = 3,
+  /// They existed, and are neither on this disk nor in the controller's log.
+  kMissing = 4,
+  /// Sequence numbers that an earlier release has accounted for. The stream is kUnknownStream.
+  kMigrated = 5,
+};
+
+/// The messages of one stream series from `first` to just before `end`. The ranges of one series
+/// never overlap.
+struct ReadingRange {
+  NodeId source{};
+  /// The stream is any one of the series, or kUnknownStream for evicted or corrupt messages.
+  MessageId first;
+  SequenceNumber end{};
+  RangeState state{};
+  /// The pump that has acknowledged them, this pump if none has, or kNoNode if that is unknown.
+  NodeId holder{};
+  /// The send times of the first and the last message; each is zero if unknown.
+  PumpTime first_sent_at{};
+  PumpTime last_sent_at{};
+  /// When the range got its state; zero if a migration has created it.
+  PumpTime detected_at{};
+
+  std::size_t get_count() const { return end - first.sequence; }
+  bool is_stored() const { return state == RangeState::kStored || state == RangeState::kUnordered; }
+  bool operator==(const ReadingRange&) const = default;
+};
+
+/// Replaces the element of `ranges` that `open_range` has grown from. See
+/// ControllerRecord::open_range.
+inline void apply_open_range(const ReadingRange& open_range, std::vector<ReadingRange>& ranges) {
+  for (ReadingRange& range : ranges) {
+    if (range.first == open_range.first && range.is_stored() && range.end < open_range.end) {
+      range.end = open_range.end;
+      range.last_sent_at = open_range.last_sent_at;
+    }
+  }
+}
+
+}  // namespace fieldmesh
