@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "core/message.h"
@@ -21,18 +22,28 @@ struct StoredMessage {
 struct TimeRange {
   WallTime begin{};
   WallTime end = WallTime::max();
+
+  bool contains_time(WallTime time) const { return time >= begin && time < end; }
 };
 
 struct InboxFilter {
   /// Both bounds are exclusive.
   InboxCursor after{};
   InboxCursor before{UINT64_MAX};
-  std::optional<NodeId> source;
+  /// Empty selects every source.
+  std::set<NodeId> sources;
   std::optional<TimeRange> received;
   bool is_newest_first = false;
   std::size_t max_count = 1000;
+
+  /// Excludes `cursor` and everything before it in the filter's order.
+  void advance_past(InboxCursor cursor) { (is_newest_first ? before : after) = cursor; }
 };
 
+/// A query that continues inside `filter.received` takes no longer than one without it.
 std::vector<StoredMessage> query_inbox(const Database& database, const InboxFilter& filter);
+/// Returns those of `cursors` that exist, in any order.
+std::vector<StoredMessage> load_messages(const Database& database,
+                                         const std::vector<InboxCursor>& cursors);
 
 }  // namespace fieldmesh::station

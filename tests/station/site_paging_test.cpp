@@ -28,7 +28,7 @@ TEST(SitePagingTest, CommitBetweenTheQueriesOfTwoDevicesSkipsNothing) {
   for (int page = 0; page < 2; ++page) {
     for (const StoredMessage& reading : query_readings(database, sites, query)) {
       cursors.push_back(to_underlying(reading.message.cursor));
-      query.advance_past(reading.message.cursor);
+      query.filter.advance_past(reading.message.cursor);
     }
   }
   EXPECT_EQ(cursors, (std::vector<std::uint64_t>{1, 2, 3}));

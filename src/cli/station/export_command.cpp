@@ -3,49 +3,81 @@
 #include "cli/station/station_command.h"
 #include "cli/terminal.h"
 #include "station/service/csv_export.h"
-#include "station/service/node_files_copy.h"
+#include "station/service/reading_merge.h"
 
 namespace fieldmesh::station {
 namespace {
 
 struct ExportOptions {
+  std::vector<std::string> directory_paths;
   std::optional<std::string> site_list_path;
   QueryParameters parameters;
 };
 
-void run_export(const ExportOptions& options, const PumpDirectory& directory, Output& output) {
-  if (output.is_json()) throw ServiceError(kBadRequest, "for JSON, use `fieldmesh inbox --json`");
-  const std::string path = options.site_list_path.value_or(find_site_list_for_export(directory));
-  const auto [sites, error] = SiteListCache(path, directory).get_snapshot();
-  if (error && (options.site_list_path || std::filesystem::exists(path))) {
-    throw ServiceError(kBadRequest, "{}", *error);
-  }
-  if (error) std::cerr << "warning: without --sites, site names and replaced devices are unknown\n";
-
-  CsvExport csv(directory.open_readings(), sites, options.parameters);
-  const std::uint64_t cursor_count = csv.get_remaining_cursor_count();
+/// `reader` is a ReadingScan or a ReadingMerge.
+template <typename Reader>
+void write_csv(Reader&& reader, const SiteIndex& sites) {
+  const std::uint64_t cursor_count = reader.get_remaining_cursor_count();
   ProgressBar report_progress("Exporting");
-  for (std::string chunk; std::cout && !(chunk = csv.read_chunk()).empty();) {
-    std::cout << chunk << std::flush;
-    if (cursor_count > 0 && ::isatty(STDOUT_FILENO) == 0) {
-      report_progress(cursor_count - csv.get_remaining_cursor_count(), cursor_count);
-    }
+  std::cout << kReadingCsvHeader << std::flush;
+  for (std::vector<StoredMessage> batch; std::cout && !(batch = reader.read_batch()).empty();) {
+    std::cout << format_csv_rows(batch, sites) << std::flush;
+    if (::isatty(STDOUT_FILENO) == 0)
+      report_progress(cursor_count - reader.get_remaining_cursor_count(), cursor_count);
   }
+}
+
+/// Two networks give the same ids to different devices.
+void check_same_network(const std::vector<PumpDirectory>& directories) {
+  std::map<RootPublicKey, std::string> paths;
+  for (const PumpDirectory& directory : directories) {
+    if (const auto root_key = directory.read_root_key())
+      paths.emplace(*root_key, directory.get_root());
+  }
+  if (paths.size() <= 1) return;
+  throw ServiceError(kBadRequest, "{} and {} belong to different networks; export them separately",
+                     paths.begin()->second, paths.rbegin()->second);
+}
+
+void run_export(const ExportOptions& options, Output& output) {
+  if (output.is_json()) throw ServiceError(kBadRequest, "for JSON, use `fieldmesh inbox --json`");
+  const bool is_merge = options.directory_paths.size() > 1;
+  if (is_merge && options.parameters.contains("after")) {
+    throw ServiceError(kBadRequest,
+                       "--after takes one directory, because each has its own cursors; use --from");
+  }
+  std::vector<PumpDirectory> directories;
+  for (const std::string& path : options.directory_paths)
+    directories.push_back(find_pump_directory(path));
+  check_same_network(directories);
+  const std::shared_ptr<const SiteIndex> sites = load_sites(options.site_list_path, directories);
+
+  std::vector<Database> databases;
+  for (const PumpDirectory& directory : directories) {
+    Database& database = databases.emplace_back(directory.open_readings());
+    if (is_merge) database.execute_script("PRAGMA cache_size = 64");  // There may be hundreds.
+  }
+  const ReadingQuery query = parse_reading_query(options.parameters, *sites, databases.front());
+  if (!is_merge) return write_csv(ReadingScan(databases.front(), *sites, query), *sites);
+  write_csv(ReadingMerge(databases, *sites, query, ProgressBar("Merging")), *sites);
 }
 
 }  // namespace
 
 void add_export_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand("export", "Write readings to standard output as CSV");
-  auto& options = bind_station_action(command, run_export);
+  const auto options = std::make_shared<ExportOptions>();
+  command
+      .add_option("-d,--data-directory", options->directory_paths,
+                  "A pump's data directory or a backup. Several are merged: each reading once, "
+                  "in time order")
+      ->type_name("DIR")
+      ->required();
+  set_throwing_action(command, [options](Output& output) { run_export(*options, output); });
   command.get_option("--json")->group("");
-  add_sites_option(command, options.site_list_path);
-  const auto add_parameter = [&](const std::string& name, const char* type, const char* help) {
-    const auto store_value = [&options, name](const std::string& text) {
-      options.parameters.emplace(name, text);
-    };
-    command.add_option_function<std::string>("--" + name, store_value, help)->type_name(type);
-  };
+  add_sites_option(command, options->site_list_path);
+  const auto add_parameter =
+      std::bind_front(add_query_option, std::ref(command), std::ref(options->parameters));
   add_parameter("site", "SITE", "Only this site: its name, or the id of any of its devices");
   add_parameter("from", "TIME", "Received at or after 2027-01-08 (UTC) or 2027-01-08T06:00:00Z");
   add_parameter("to", "TIME", "Received before this time");

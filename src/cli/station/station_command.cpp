@@ -1,28 +1,65 @@
 #include "cli/station/station_command.h"
 
+#include <iostream>
+
+#include "station/service/node_files_copy.h"
+
 namespace fieldmesh::station {
 
-void set_station_action(CLI::App& command, StationAction action) {
-  const CLI::Option* path_option = command.add_option("-d,--data-directory")
-                                       ->description("The data directory of the pump's fieldmeshd")
-                                       ->type_name("DIR")
-                                       ->required();
-  set_action(command, [path_option, action = std::move(action)](Output& output) -> Result<> {
+void set_throwing_action(CLI::App& command, std::function<void(Output&)> action) {
+  set_action(command, [action = std::move(action)](Output& output) -> Result<> {
     try {
-      const PumpDirectory directory(path_option->as<std::string>());
-      if (!std::filesystem::exists(directory.get_database_path())) {
-        return make_input_error(
-            "{} does not exist; check that {} is a pump's data directory, and start the pump's "
-            "fieldmeshd first",
-            directory.get_database_path().native(), directory.get_root().native());
-      }
-      action(directory, output);
+      action(output);
       return {};
     } catch (const std::exception& exception) {
       const auto [code, message] = describe_exception(exception);
       return code == kBadRequest ? make_input_error("{}", message) : make_failure("{}", message);
     }
   });
+}
+
+PumpDirectory find_pump_directory(const std::string& path) {
+  PumpDirectory directory(path);
+  if (std::filesystem::exists(directory.get_database_path())) return directory;
+  throw ServiceError(kBadRequest,
+                     "{} does not exist; check that {} is a pump's data directory, and start the "
+                     "pump's fieldmeshd first",
+                     directory.get_database_path().native(), path);
+}
+
+void set_station_action(CLI::App& command, StationAction action) {
+  const CLI::Option* path_option = command.add_option("-d,--data-directory")
+                                       ->description("The data directory of the pump's fieldmeshd")
+                                       ->type_name("DIR")
+                                       ->required();
+  set_throwing_action(command, [path_option, action = std::move(action)](Output& output) {
+    action(find_pump_directory(path_option->as<std::string>()), output);
+  });
+}
+
+void add_query_option(CLI::App& command, QueryParameters& parameters, const std::string& name,
+                      const char* type_name, const char* description) {
+  const auto store_value = [&parameters, name](const std::string& text) {
+    parameters.emplace(name, text);
+  };
+  command.add_option_function<std::string>("--" + name, store_value, description)
+      ->type_name(type_name);
+}
+
+std::shared_ptr<const SiteIndex> load_sites(const std::optional<std::string>& option_path,
+                                            std::span<const PumpDirectory> directories) {
+  const PumpDirectory directory = std::ranges::max(directories, {}, [](const auto& candidate) {
+    const std::filesystem::path path = find_site_list_for_export(candidate);
+    std::error_code error;
+    const auto written_at = std::filesystem::last_write_time(path, error);
+    return std::tuple(!error, path == candidate.get_site_list_path(), written_at);
+  });
+  const std::string path = option_path.value_or(find_site_list_for_export(directory));
+  const auto [sites, error] = SiteListCache(path, directory).get_snapshot();
+  if (error && (option_path || std::filesystem::exists(path)))
+    throw ServiceError(kBadRequest, "{}", *error);
+  if (error) std::cerr << "warning: without --sites, site names and replaced devices are unknown\n";
+  return sites;
 }
 
 void add_sites_option(CLI::App& command, std::optional<std::string>& path) {

@@ -2,8 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "station/service/pump_directory.h"
-#include "station/service/service_error.h"
+#include "station/service/reading_query.h"
 
 namespace fieldmesh::station {
 
@@ -14,7 +13,11 @@ void add_prune_command(CLI::App& parent);
 
 using StationAction = std::function<void(const PumpDirectory&, Output&)>;
 
-/// As set_action(), for an action that throws. Adds --data-directory.
+/// As set_action(), for an action that throws.
+void set_throwing_action(CLI::App& command, std::function<void(Output&)> action);
+/// Throws ServiceError unless `path` has a database.
+PumpDirectory find_pump_directory(const std::string& path);
+/// As set_throwing_action(). Adds --data-directory.
 void set_station_action(CLI::App& command, StationAction action);
 
 /// As bind_action().
@@ -29,5 +32,12 @@ Options& bind_station_action(CLI::App& command,
 }
 
 void add_sites_option(CLI::App& command, std::optional<std::string>& path);
+/// Loads the list at `option_path`, or else the newest of `directories`, of which a backup's counts
+/// last. Warns if there is none.
+std::shared_ptr<const SiteIndex> load_sites(const std::optional<std::string>& option_path,
+                                            std::span<const PumpDirectory> directories);
+/// Adds the option --`name`, which sets that query parameter.
+void add_query_option(CLI::App& command, QueryParameters& parameters, const std::string& name,
+                      const char* type_name, const char* description);
 
 }  // namespace fieldmesh::station

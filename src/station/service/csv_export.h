@@ -1,29 +1,32 @@
 #pragma once
 
-#include "station/service/reading_query.h"
+#include "station/service/reading_scan.h"
 
 namespace fieldmesh::station {
 
-/// Converts the readings that exist at its construction to CSV. It holds no database snapshot
-/// between chunks, so a slow consumer cannot make the write-ahead log grow.
+/// Excel needs the byte order mark to recognize UTF-8.
+inline constexpr const char* kReadingCsvHeader =
+    "\uFEFFcursor,received_at,site,controller,message_id,payload,text,unordered,sent_at\r\n";
+
+std::string format_csv_rows(const std::vector<StoredMessage>& readings, const SiteIndex& sites);
+
+/// Converts the readings of a ReadingScan to CSV.
 class CsvExport {
  public:
   /// `parameters` are as for parse_reading_query(), but `limit` is ignored.
   CsvExport(Database database, std::shared_ptr<const SiteIndex> sites,
             const QueryParameters& parameters);
+  CsvExport(const CsvExport&) = delete;
+  CsvExport& operator=(const CsvExport&) = delete;
 
-  /// Returns the header, then whole rows, then an empty string. Throws ServiceError if rows that
-  /// were still to be exported may have been pruned.
+  /// Returns the header, then whole rows, then an empty string. Throws as
+  /// ReadingScan::read_batch().
   std::string read_chunk();
-  /// An upper bound on the rows that are left.
-  std::uint64_t get_remaining_cursor_count() const;
 
  private:
-  void append_row(const StoredMessage& reading, std::string& chunk) const;
-
   Database database_;
   std::shared_ptr<const SiteIndex> sites_;
-  ReadingQuery query_;
+  ReadingScan scan_;
   bool is_header_due_ = true;
 };
 

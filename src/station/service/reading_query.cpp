@@ -56,27 +56,6 @@ InboxCursor find_end_cursor(const Database& database, std::uint64_t before) {
       "a refill has renumbered the readings around before={}; start at the newest again", before);
 }
 
-/// Returns the first `max_count` messages of any kind.
-std::vector<StoredMessage> query_messages(const Database& database, const ReadingQuery& query) {
-  if (!query.site) return query_inbox(database, query.filter);
-  std::vector<StoredMessage> messages;
-  InboxFilter filter = query.filter;
-  // Each device has its own query, and a message that arrives between two would be skipped.
-  filter.before = std::min(
-      filter.before, database.query_integer<InboxCursor>("SELECT max(cursor) + 1 FROM inbox"));
-  for (const NodeId device : query.site->devices) {
-    filter.source = device;
-    const std::vector<StoredMessage> device_messages = query_inbox(database, filter);
-    messages.insert(messages.end(), device_messages.begin(), device_messages.end());
-  }
-  std::sort(messages.begin(), messages.end(), [](const auto& left, const auto& right) {
-    return left.message.cursor < right.message.cursor;
-  });
-  if (filter.is_newest_first) std::reverse(messages.begin(), messages.end());
-  messages.resize(std::min(messages.size(), filter.max_count));
-  return messages;
-}
-
 /// If the controller may have taken `reading` before its last move, returns the site where it was
 /// last known to be, without a name.
 Installation find_installation(const StoredMessage& reading, const SiteIndex& sites) {
@@ -146,8 +125,9 @@ std::vector<StoredMessage> query_readings(const Database& database, const SiteIn
                                           ReadingQuery query) {
   std::vector<StoredMessage> readings;
   const std::size_t max_reading_count = query.filter.max_count;
+  if (query.site) query.filter.sources = query.site->devices;
   while (true) {
-    std::vector<StoredMessage> messages = query_messages(database, query);
+    std::vector<StoredMessage> messages = query_inbox(database, query.filter);
     for (StoredMessage& stored : messages) {
       bound_send_time(database, sites, stored);
       if (query.site && find_installation(stored, sites).key != query.site->key) continue;
@@ -155,8 +135,8 @@ std::vector<StoredMessage> query_readings(const Database& database, const SiteIn
       if (readings.size() == max_reading_count) return readings;
     }
     if (messages.size() < query.filter.max_count) return readings;
-    query.advance_past(messages.back().message.cursor);
-    // Each query by time scans inbox_minutes, so skipped messages must not get a query each.
+    query.filter.advance_past(messages.back().message.cursor);
+    // Skipped messages must not get a query each.
     query.filter.max_count = std::min<std::size_t>(2 * query.filter.max_count, kMaxPageSize);
   }
 }

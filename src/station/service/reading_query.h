@@ -10,16 +10,11 @@
 namespace fieldmesh::station {
 
 struct ReadingQuery {
-  /// Its `source` is unused.
+  /// Its `sources` is unused.
   InboxFilter filter{.max_count = 100};
   std::optional<SiteSelection> site;
   /// Set if the client continues after this message, and therefore expects every later one.
   std::optional<InboxCursor> resume_cursor;
-
-  /// Excludes `cursor` and everything before it in the query's order.
-  void advance_past(InboxCursor cursor) {
-    (filter.is_newest_first ? filter.before : filter.after) = cursor;
-  }
 };
 
 using QueryParameters = std::multimap<std::string, std::string>;

@@ -50,9 +50,9 @@ void run_benchmark() {
   const std::pair<std::string_view, InboxFilter> queries[] = {
       {"page after a cursor", {.after = InboxCursor{kReadingsPerDay / 3}}},
       {"page in an hour", {.received = hour}},
-      {"controller's newest", {.source = NodeId{7}, .is_newest_first = true, .max_count = 1}},
-      {"controller's hour", {.source = NodeId{8}, .received = hour}},
-      {"controller's day", {.source = NodeId{9}, .max_count = SIZE_MAX}}};
+      {"controller's newest", {.sources = {NodeId{7}}, .is_newest_first = true, .max_count = 1}},
+      {"controller's hour", {.sources = {NodeId{8}}, .received = hour}},
+      {"controller's day", {.sources = {NodeId{9}}, .max_count = SIZE_MAX}}};
   for (const auto& query : queries) {
     time_operation(query.first, [&] { return query_inbox(reader, query.second).size(); });
   }
