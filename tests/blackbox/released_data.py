@@ -83,9 +83,10 @@ def install_data_directory(mesh: LocalMesh, node_id: int) -> None:
     """The node is upgraded in place, so its anchor is the one that its manifest names."""
     directory = mesh.get_data_directory(node_id)
     shutil.copytree(mesh.network / str(node_id), directory)
-    if (directory / "anchor").exists():
-        manifest = json.loads((directory / "node.json").read_text())
-        manifest["anchor_time_ns"] = (directory / "anchor").stat().st_ctime_ns
+    manifest = json.loads((directory / "node.json").read_text())
+    if "anchor_time_ns" in manifest:
+        (anchor_path,) = directory.glob("anchor*")
+        manifest["anchor_time_ns"] = anchor_path.stat().st_ctime_ns
         (directory / "node.json").write_text(json.dumps(manifest, indent=2))
 
 

@@ -1,4 +1,4 @@
-"""The full logs, the MQTT position and the backups of ea10695 and 2455fc9 open whole."""
+"""The full logs, the MQTT position and the backups of each release open whole."""
 
 import csv
 import json
@@ -9,14 +9,19 @@ from contextlib import closing
 import pytest
 import released_data
 import test_station_mqtt
-from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
+from local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
 from local_station import LocalStation
 from released_backlog import CLOSE_REQUEST_ID, DELIVERED_COUNT, make_reading
 
 
-@pytest.fixture(params=["ea10695", "2455fc9"])
-def provisioned_network(request, tmp_path):
-    released_data.extract_archive(f"{request.param}_backlog", tmp_path / "network")
+@pytest.fixture(params=["ea10695", "2455fc9", "4c7dd4c"])
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def provisioned_network(release, tmp_path):
+    released_data.extract_archive(f"{release}_backlog", tmp_path / "network")
     return tmp_path / "network"
 
 
@@ -50,15 +55,21 @@ def test_pump_starts_from_a_released_backup(local_mesh):
     assert read_readings(local_mesh) == expected
 
 
-def test_bridge_continues_from_the_released_position(local_mesh, tmp_path):
+def test_bridge_continues_from_the_released_position(release, local_mesh, tmp_path):
     released_data.install_data_directory(local_mesh, PUMP)
     local_mesh.start_nodes(PUMP)
     station = LocalStation(local_mesh)
+    station.start_server("--mqtt-host=127.0.0.1", f"--mqtt-port={find_free_port()}")
+    assert wait_until(lambda: station.get_json("status")["mqtt"])["published_cursor"] == (
+        DELIVERED_COUNT - 1
+    )
+    station.stop_server()
     broker = test_station_mqtt.Broker(station, tmp_path)
     local_mesh.resources.callback(broker.client.loop_stop)
     broker.start_bridge()
     broker.wait_for_bridge(DELIVERED_COUNT)
-    assert broker.read_event("up")["cursor"] == DELIVERED_COUNT
+    # 4c7dd4c has also stored that its broker may not have saved any reading yet.
+    assert broker.read_event("up")["cursor"] == (1 if release == "4c7dd4c" else DELIVERED_COUNT)
 
 
 @pytest.mark.parametrize("name", ["backup", str(PUMP)])
@@ -75,11 +86,13 @@ def test_export_reads_a_directory_that_was_never_migrated(local_mesh, name):
     assert name != "backup" or set(station.directory.iterdir()) == paths
 
 
-def test_export_checks_a_cursor_against_a_pruned_released_backup(local_mesh):
+def test_export_checks_a_cursor_against_a_pruned_released_backup(release, local_mesh):
     station = LocalStation(local_mesh)
     shutil.copytree(local_mesh.network / "backup", station.directory)
     station.execute_sql("station.db", "DELETE FROM inbox WHERE cursor <= 3")
     station.execute_sql("station.db", "UPDATE inbox_pruning SET last_pruned_cursor = 3")
+    if release == "4c7dd4c":
+        station.execute_sql("station.db", f"INSERT INTO pruned_sources VALUES ({RELAY}, 3)")
     assert "after=3" in station.run_command("export", "--after=2", expected_status=1).stderr
 
 

@@ -1,4 +1,4 @@
-"""Everything that the programs of the releases ea10695 and 2455fc9 stored opens whole."""
+"""Everything that the programs of the releases ea10695, 2455fc9 and 4c7dd4c stored opens whole."""
 
 import json
 import sqlite3
@@ -14,9 +14,11 @@ from local_mesh import LEAF, PUMP, RELAY, wait_until
 from local_station import LocalStation
 
 STORED_EPOCH = len(released_data.REVOKED_IDS) + 1
+# Later releases keep space for the write-ahead log allocated.
+RELEASES_WITHOUT_RESERVE = ["ea10695", "2455fc9"]
 
 
-@pytest.fixture(params=["ea10695", "2455fc9"])
+@pytest.fixture(params=["ea10695", "2455fc9", "4c7dd4c"])
 def release(request):
     return request.param
 
@@ -126,6 +128,7 @@ def test_released_programs_cannot_take_new_records_for_their_own(mesh):
     assert json.loads((directory / "node.json").read_text())["version"] == 4
 
 
+@pytest.mark.parametrize("release", RELEASES_WITHOUT_RESERVE)
 @pytest.mark.parametrize(
     "log_bytes", [MIB, pytest.param(0, marks=mark_known_issue("no transaction has room"))]
 )
@@ -159,6 +162,7 @@ def test_prune_completes_an_upgrade_on_a_full_disk(mesh, log_bytes):
     assert "after=2" in station.run_command("export", "--after=2", expected_status=1).stderr
 
 
+@pytest.mark.parametrize("release", RELEASES_WITHOUT_RESERVE)
 def test_upgrade_on_a_full_disk(mesh):
     def read_schema_version():
         uri = f"file:{disk.directory}/station.db?mode=ro"
