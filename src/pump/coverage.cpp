@@ -74,6 +74,7 @@ CoverageInterval make_interval(const ReadingRange& range) {
       interval.state = CoverageState::kComplete;
       break;
     case RangeState::kPending:
+    case RangeState::kQueued:
       interval.state = CoverageState::kPending;
       break;
     case RangeState::kElsewhere:

@@ -21,6 +21,8 @@ enum class RangeState : std::uint8_t {
   kMissing = 4,
   /// Sequence numbers that an earlier release has accounted for. The stream is kUnknownStream.
   kMigrated = 5,
+  /// As kPending, but no pump has acknowledged them: an ordinary backlog.
+  kQueued = 6,
 };
 
 /// The messages of one stream series from `first` to just before `end`. The ranges of one series
@@ -41,6 +43,7 @@ struct ReadingRange {
 
   std::size_t get_count() const { return end - first.sequence; }
   bool is_stored() const { return state == RangeState::kStored || state == RangeState::kUnordered; }
+  bool is_awaited() const { return state == RangeState::kPending || state == RangeState::kQueued; }
   bool operator==(const ReadingRange&) const = default;
 };
 
