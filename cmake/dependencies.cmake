@@ -13,6 +13,9 @@ find_package(tomlplusplus REQUIRED)
 find_package(SQLite3 REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(mosquitto REQUIRED IMPORTED_TARGET libmosquitto)
+# libmosquitto exposes its TLS connection, which only OpenSSL can query.
+pkg_check_modules(ssl REQUIRED IMPORTED_TARGET openssl)
+target_link_libraries(PkgConfig::mosquitto INTERFACE PkgConfig::ssl)
 find_library(MBEDCRYPTO_LIBRARY mbedcrypto REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
 

@@ -1,6 +1,7 @@
 #include <fmt/chrono.h>
 
 #include <charconv>
+#include <cmath>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -268,21 +269,25 @@ Result<> run_valve_command(const ValveOptions& options, Output& output) {
   return result;
 }
 
-/// Returns the seconds in a sequence of numbers with units, such as "90s" or "1h30m".
+/// Returns the whole seconds in a sequence of numbers with units, such as "1h30m" or "1.5h".
 std::optional<std::int64_t> parse_duration(std::string_view text) {
-  const std::map<std::string, std::int64_t> units{{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}};
-  std::int64_t seconds = 0;
+  const std::map<std::string, double> units{{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}};
+  constexpr double kMaxRoundingError = 1e-6;
+  double seconds = 0;
   do {
-    std::uint32_t count = 0;
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+    double count = 0;
+    const auto [end, error] =
+        std::from_chars(text.data(), text.data() + text.size(), count, std::chars_format::fixed);
     text.remove_prefix(end - text.data());
     const std::string_view suffix = text.substr(0, text.find_first_of("0123456789"));
     const auto unit = units.find(to_lower_case(trim_whitespace(suffix)));
-    if (error != std::errc{} || unit == units.end()) return std::nullopt;
+    const bool is_in_range = !std::signbit(count) && count <= UINT32_MAX;
+    if (error != std::errc{} || !is_in_range || unit == units.end()) return std::nullopt;
     seconds += count * unit->second;
     text.remove_prefix(suffix.size());
   } while (!text.empty());
-  return seconds;
+  if (std::abs(seconds - std::round(seconds)) > kMaxRoundingError) return std::nullopt;
+  return std::llround(seconds);
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
@@ -293,7 +298,7 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
     if (seconds) return;
     throw CLI::ValidationError(
         name,
-        fmt::format("{:?} must be whole numbers with units, such as 90s, 20m or 1h30m", text));
+        fmt::format("{:?} must be whole seconds with units, such as 90s, 1h30m or 1.5h", text));
   };
   return command.add_option_function<std::string>(name, store_seconds, description)
       ->type_name("TIME");

@@ -1,5 +1,7 @@
 #include "client/request.h"
 
+#include <cmath>
+
 namespace fieldmesh::client {
 namespace {
 
@@ -41,6 +43,16 @@ T parse_string_field(const char* name, const Json& field,
   return *std::move(value);
 }
 
+/// JSON has one type of number, so 1200.0 and 1.2e3 are integers too.
+std::optional<std::uint64_t> convert_whole_number(const Json& field) {
+  if (field.is_number_unsigned()) return field.get<std::uint64_t>();
+  if (!field.is_number_float()) return std::nullopt;
+  constexpr double kFirstInexactInteger = 0x1p53;
+  const double value = field;
+  if (value < 0 || value >= kFirstInexactInteger || value != std::floor(value)) return std::nullopt;
+  return static_cast<std::uint64_t>(value);
+}
+
 }  // namespace
 
 RequestFailure::RequestFailure(const char* code, std::string_view message)
@@ -80,13 +92,18 @@ void Request::convert_field(const char* name, const Json& field, bool& value) {
 }
 
 void Request::convert_field(const char* name, const Json& field, std::uint64_t& value) {
-  if (!field.is_number_unsigned()) reject_field(name, "an unsigned 64-bit integer");
-  field.get_to(value);
+  // A time that was computed from seconds may have a fraction of a microsecond.
+  const bool is_rounded = field.is_number_float() && std::string_view(name).ends_with("_us");
+  const auto number =
+      convert_whole_number(is_rounded ? Json(std::floor(field.get<double>())) : field);
+  if (!number) reject_field(name, "an unsigned 64-bit integer");
+  value = *number;
 }
 
 void Request::convert_field(const char* name, const Json& field, std::chrono::seconds& value) {
-  if (!field.is_number_unsigned()) reject_field(name, "a positive integer");
-  value = std::chrono::seconds{std::min<std::uint64_t>(field.get<std::uint64_t>(), INT32_MAX)};
+  const auto number = convert_whole_number(field);
+  if (!number) reject_field(name, "a positive integer");
+  value = std::chrono::seconds{std::min<std::uint64_t>(*number, INT32_MAX)};
 }
 
 void Request::convert_field(const char* name, const Json& field, std::string& value) {
@@ -99,7 +116,8 @@ void Request::convert_field(const char* name, const Json& field, ByteVector& val
 }
 
 void Request::convert_field(const char* name, const Json& field, NodeId& value) {
-  const std::optional<NodeId> id = parse_node_id(field.dump());
+  const std::optional<NodeId> id =
+      parse_node_id(fmt::to_string(convert_whole_number(field).value_or(0)));
   if (!id) reject_field(name, fmt::format("a node id from 1 to {}", kMaxNodeId));
   value = *id;
 }

@@ -6,6 +6,7 @@
 #include <ctime>
 #include <fstream>
 #include <sstream>
+#include <tuple>
 #include <utility>
 
 namespace fieldmesh::daemon {
@@ -28,7 +29,9 @@ bool has_same_channel(const CommandOrigin& command, const CommandOrigin& other) 
 bool is_issued_after(const CommandOrigin& command, const CommandOrigin& other) {
   // A connection that its client has abandoned can still hold unread requests.
   return command.bounds.earliest > other.bounds.latest ||
-         (has_same_channel(command, other) && command.connected_at > other.connected_at);
+         (has_same_channel(command, other) &&
+          std::tie(command.channel_sequence, command.connected_at) >
+              std::tie(other.channel_sequence, other.connected_at));
 }
 
 bool may_be_issued_after(const CommandOrigin& command, const CommandOrigin& other) {
@@ -43,9 +46,11 @@ CommandOrigin take_command_origin(client::Request& request) {
   const auto max_wait_ms = request.take_optional<std::uint64_t>("waited_ms");
   const auto min_wait_ms = request.take_optional<std::uint64_t>("min_waited_ms");
   const bool is_undelayed = request.take_optional<bool>("undelayed").value_or(false);
-  CommandOrigin origin{.bounds = {now, now},
-                       .channel = request.take_optional<std::uint64_t>("channel"),
-                       .connected_at = request.get_connection_time()};
+  CommandOrigin origin{
+      .bounds = {now, now},
+      .channel = request.take_optional<std::uint64_t>("channel"),
+      .channel_sequence = request.take_optional<std::uint64_t>("channel_sequence").value_or(0),
+      .connected_at = request.get_connection_time()};
   if (min_wait_ms > max_wait_ms)
     throw client::RequestFailure(client::kBadRequest, "min_waited_ms must not exceed waited_ms");
   if (!max_wait_ms) return origin;
@@ -129,6 +134,7 @@ void CommandOrder::record_command(NodeId controller, Kind kind, const CommandOri
       own != entries.end()) {
     own->bounds = {std::max(own->bounds.earliest, origin.bounds.earliest),
                    std::max(own->bounds.latest, origin.bounds.latest)};
+    own->channel_sequence = std::max(own->channel_sequence, origin.channel_sequence);
     own->connected_at = std::max(own->connected_at, origin.connected_at);
   } else {
     entries.push_back(origin);

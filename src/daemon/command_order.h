@@ -18,13 +18,14 @@ struct CommandOrigin {
   /// The time within `bounds` from which the wait counts. Nullopt for a command that is issued now.
   std::optional<SteadyTime> issued_at;
   client::TimeBounds bounds;
-  /// The commands of one channel were issued in the order of their connections, unless their
-  /// `bounds` contradict that.
+  /// The commands of one channel were issued in the order of their `channel_sequence`, and then of
+  /// their connections, unless their `bounds` contradict that.
   std::optional<std::uint64_t> channel;
+  std::uint64_t channel_sequence = 0;
   SteadyTime connected_at;
 };
 
-/// Takes `waited_ms`, `min_waited_ms`, `undelayed` and `channel`.
+/// Takes `waited_ms`, `min_waited_ms`, `undelayed`, `channel` and `channel_sequence`.
 CommandOrigin take_command_origin(client::Request& request);
 
 /// Deducts the wait from `command.expiry`. Throws RequestFailure if none is left.

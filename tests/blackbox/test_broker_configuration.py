@@ -3,6 +3,7 @@
 import getpass
 import json
 import queue
+import re
 import signal
 import socket
 
@@ -97,6 +98,13 @@ def test_offline_subscriber_gets_every_reading_despite_a_broker_crash(station, b
         message = messages.get(timeout=TIMEOUT_S)
         if message.topic.endswith("/event/up"):
             missing_cursors.discard(json.loads(message.payload)["cursor"])
+
+
+def test_bridge_can_repeat_more_than_the_broker_leaves_unsaved():
+    settings = (CONFIG_DIRECTORY / "mosquitto.conf").read_text()
+    header = (REPOSITORY_ROOT / "src/station/service/publish_progress.h").read_text()
+    interval_s = int(re.search(r"^autosave_interval (\d+)", settings, re.MULTILINE)[1])
+    assert 0 < 2 * interval_s <= int(re.search(r"kBrokerWriteDelay\{(\d+)", header)[1])
 
 
 def test_only_the_bridge_sees_a_command(station, broker):

@@ -5,6 +5,8 @@
 namespace fieldmesh::station {
 namespace {
 
+constexpr std::chrono::seconds kDelay = PublishProgress::kBrokerWriteDelay;
+
 /// The broker has just acknowledged messages 11 to 20 on connection 1.
 struct PublishProgressTest : testing::Test {
   std::pair<int, int> get_cursors() const {
@@ -27,7 +29,7 @@ TEST_F(PublishProgressTest, UptimeAccumulatesAcrossShortConnections) {
     EXPECT_EQ(get_cursors().first, 10);
     progress.start_connection(ConnectionId{id}, ConnectionId{id - 1});
     progress.record_acknowledgement(InboxCursor{20 + id});
-    answer_for(20s);
+    answer_for(kDelay / 4 - 1s);
   }
   EXPECT_EQ(get_cursors(), std::pair(22, 26));
 }
@@ -35,9 +37,9 @@ TEST_F(PublishProgressTest, UptimeAccumulatesAcrossShortConnections) {
 TEST_F(PublishProgressTest, MissingOrOlderWillDiscardsTheAcknowledgements) {
   for (const auto will_id : {std::optional<ConnectionId>(), std::optional(ConnectionId{1})}) {
     progress.record_acknowledgement(InboxCursor{20});
-    answer_for(89s);
+    answer_for(kDelay - 1s);
     progress.start_connection(ConnectionId{2}, will_id);
-    answer_for(90s);
+    answer_for(kDelay);
     EXPECT_EQ(get_cursors(), std::pair(10, 10));
   }
 }
@@ -47,7 +49,7 @@ TEST_F(PublishProgressTest, TimeWithoutAnswersDoesNotCount) {
   progress.record_confirmation(now, now + 1h);
   for (auto age = 1s; age < 1h; ++age) progress.record_confirmation(now + age, now + 1h);
   now += 2h;
-  answer_for(80s);
+  answer_for(kDelay - 10s);
   EXPECT_EQ(get_cursors().first, 10);
   answer_for(10s);
   EXPECT_EQ(get_cursors().first, 20);
@@ -55,7 +57,7 @@ TEST_F(PublishProgressTest, TimeWithoutAnswersDoesNotCount) {
 
 TEST_F(PublishProgressTest, RestoreDiscardsTheAcknowledgementsOfReusedCursors) {
   progress.change_boot(client::BootId{2}, InboxCursor{15});
-  answer_for(90s);
+  answer_for(kDelay);
   EXPECT_EQ(get_cursors(), std::pair(15, 15));
 }
 
@@ -65,8 +67,14 @@ TEST_F(PublishProgressTest, WillOfAnAbortedAttemptRewindsToTheCheckpoint) {
   EXPECT_EQ(progress.get_checkpoint(), (PublishCheckpoint{{}, InboxCursor{20}, 7}));
   progress.start_connection(ConnectionId{5}, ConnectionId{4}, {{}, InboxCursor{15}, 6});
   EXPECT_EQ(progress.get_checkpoint(), (PublishCheckpoint{{}, InboxCursor{15}, 6}));
-  answer_for(90s);
+  answer_for(kDelay);
   EXPECT_EQ(get_cursors(), std::pair(15, 15));
+}
+
+TEST_F(PublishProgressTest, CrashRewindsToTheCheckpointOfTheLastSave) {
+  answer_for(30min);
+  progress.start_connection(ConnectionId{2}, std::nullopt, {{}, InboxCursor{15}, 0});
+  EXPECT_EQ(get_cursors(), std::pair(10, 15));
 }
 
 TEST_F(PublishProgressTest, CheckpointOfAnotherBootIsIgnored) {

@@ -27,7 +27,13 @@ BrokerOptions load_broker_options(const ServeOptions& options) {
   BrokerOptions broker = options.broker;
   if (options.password_path) {
     const std::string text = unwrap_result(read_file(*options.password_path));
-    broker.password = text.substr(0, text.find_first_of("\r\n"));
+    if (text.find('\0') != std::string::npos) {
+      throw ServiceError(kBadRequest, "{} has a NUL byte, as UTF-16 does; save it as UTF-8",
+                         *options.password_path);
+    }
+    constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+    const std::size_t begin = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+    broker.password = text.substr(begin, text.find_first_of("\r\n") - begin);
   }
   return broker;
 }

@@ -6,48 +6,16 @@ namespace {
 /// An HTTP command that has waited for this long counts as delayed.
 constexpr std::chrono::milliseconds kMinHttpDelay{100};
 
-Json parse_message_body(NodeId controller, client::Request& body) {
-  const auto payload = body.take_required<ByteVector>("payload");
-  if (payload.size() > kMaxPayloadBytes) throw client::RequestFailure(SendError::kPayloadTooLarge);
-  return {{"method", "send"}, {"destination", controller}, {"payload", encode_hex(payload)}};
-}
-
-Json parse_valve_body(client::Request& body) {
-  const auto action = body.take_required<std::string>("action");
-  if (action == "close" || action == "cancel" || action == "status") {
-    return {{"method", "valve_" + action}};
-  }
-  if (action != "open")
-    throw ServiceError(kBadRequest, "action must be open, close, cancel or status");
-
-  const auto duration_s = body.take_required<std::uint64_t>("duration_s");
-  Json request{{"method", "valve_open"}, {"duration_s", duration_s}};
-  for (const char* name : {"expiry_s", "expires_us"}) {
-    if (const auto value = body.take_optional<std::uint64_t>(name)) request[name] = *value;
-  }
-  return request;
-}
-
-/// A status changes nothing, so its `id` only labels the response.
-void add_request_id(const std::optional<std::string>& id, Json& request) {
-  if (id && request.at("method") != "valve_status") request["request_id"] = *id;
-}
-
 [[noreturn]] void throw_request_error(const client::RequestError& error) {
   throw ServiceError(error.code, "{}", error.message);
 }
 
 }  // namespace
 
-Json CommandExecutor::execute_command(const CommandSource& source, MessageKind kind,
-                                      NodeId controller, const std::optional<std::string>& id,
-                                      client::Request& body) {
-  Json request =
-      kind == MessageKind::kValve ? parse_valve_body(body) : parse_message_body(controller, body);
-  if (kind == MessageKind::kValve) request["controller"] = controller;
-  body.reject_unknown_fields();
-  add_request_id(id, request);
-  return send_to_controller(controller, request, &source);
+Json CommandExecutor::execute_command(const StationCommand& command, const CommandSource& source) {
+  if (command.controller) return send_to_controller(*command.controller, command.request, &source);
+  const std::scoped_lock lock(group_mutex_);
+  return send_to_group(command.block, command.request, &source);
 }
 
 Json CommandExecutor::send_to_controller(NodeId controller, Json request,
@@ -59,22 +27,6 @@ Json CommandExecutor::send_to_controller(NodeId controller, Json request,
       .or_else(throw_request_error);
   if (source) add_source(*source, pump, request);
   return pump.call_method(request);
-}
-
-Json CommandExecutor::execute_group_command(const CommandSource& source,
-                                            const std::optional<std::string>& id,
-                                            client::Request& body) {
-  Json request = parse_valve_body(body);
-  const auto block = body.take_optional<std::string>("block");
-  const bool selects_all = body.take_optional<bool>("all").value_or(false);
-  body.reject_unknown_fields();
-  if (selects_all == block.has_value()) throw ServiceError(kBadRequest, "give either block or all");
-  if (selects_all && request.at("method") == "valve_open") {
-    throw ServiceError(kBadRequest, "an open needs a block, not all");
-  }
-  add_request_id(id, request);
-  const std::scoped_lock lock(group_mutex_);
-  return send_to_group(block, request, &source);
 }
 
 Json CommandExecutor::send_to_group(const std::optional<std::string>& block, Json request,
@@ -115,6 +67,7 @@ void CommandExecutor::add_source(const CommandSource& source, const PumpClient& 
     channel = CommandChannel::kMqttBacklogCancel;
   }
   request["channel"] = first_channel_id_ + to_underlying(channel);
+  request["channel_sequence"] = source.sequence;
 }
 
 }  // namespace fieldmesh::station

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <atomic>
+
 #include "client/command_timing.h"
 #include "crypto/host_crypto.h"
+#include "station/service/command_parser.h"
 #include "station/service/pump_client.h"
 #include "station/service/site_index.h"
 
@@ -9,7 +12,7 @@ namespace fieldmesh::station {
 
 using SteadyTime = std::chrono::steady_clock::time_point;
 
-/// Each channel executes its commands in order of arrival, on one thread. The opens and the
+/// The node orders the commands of one channel by their arrival at the station. The opens and the
 /// cancels of a broker's backlog each have their own, so that the broker's order is not trusted
 /// between an open, a cancel and a close in it. So do the closes and cancels that may have
 /// overtaken a command while the station was stalled.
@@ -25,6 +28,8 @@ enum class CommandChannel : std::uint8_t {
 struct CommandSource {
   CommandChannel channel;
   client::TimeBounds issued;
+  /// Increases in the order in which the commands of one interface arrive.
+  std::uint64_t sequence = 0;
   /// It may have waited during a stall, so it counts as issued at `issued.earliest`.
   bool is_delayed = false;
   /// The channel has discarded later commands, of which one may be a close, so an open is refused.
@@ -38,16 +43,21 @@ class CommandExecutor {
   CommandExecutor(const PumpDirectory& directory, SiteListCache& sites)
       : directory_(directory), sites_(sites) {}
 
-  /// `body` has the parameters other than `id`. Returns the node's response.
+  /// Returns the CommandSource::sequence of a command that has just arrived.
+  std::uint64_t allocate_sequence() { return ++last_sequence_; }
+  /// Returns the node's response, or a group's result.
+  Json execute_command(const StationCommand& command, const CommandSource& source);
   Json execute_command(const CommandSource& source, MessageKind kind, NodeId controller,
-                       const std::optional<std::string>& id, client::Request& body);
+                       const std::optional<std::string>& id, client::Request& body) {
+    return execute_command(parse_command(kind, controller, id, body), source);
+  }
+  Json execute_group_command(const CommandSource& source, const std::optional<std::string>& id,
+                             client::Request& body) {
+    return execute_command(parse_command(MessageKind::kValve, std::nullopt, id, body), source);
+  }
   /// Passes `request` to the node, unless `controller` belongs to another pump. `source` is null
   /// for a request that changes nothing.
   Json send_to_controller(NodeId controller, Json request, const CommandSource* source = nullptr);
-
-  /// As a valve command, but `body` also has `block` or `all`.
-  Json execute_group_command(const CommandSource& source, const std::optional<std::string>& id,
-                             client::Request& body);
   /// `request` is as for ValveClient::send_to_group().
   Json send_to_group(const std::optional<std::string>& block, Json request,
                      const CommandSource* source = nullptr);
@@ -60,6 +70,7 @@ class CommandExecutor {
       Reader(SystemEntropy().generate_array<Bytes<8>>()).read_u64();
   const PumpDirectory& directory_;
   SiteListCache& sites_;
+  std::atomic<std::uint64_t> last_sequence_ = 0;
   /// Keeps a close of all valves from being interleaved with the opens of an earlier block.
   std::mutex group_mutex_;
 };

@@ -146,6 +146,7 @@ Json encode_rotation(const ControllerTable& table, const SiteIndex& sites, bool 
   }
   Json stragglers = Json::array();
   for (const auto& [id, entry] : table.entries) {
+    if (entry.is_stored_spare) continue;
     if (entry.state == ControllerState::kBehind || entry.state == ControllerState::kNeverSeen) {
       stragglers.push_back({{"id", id},
                             {"site", sites.get_site_name(id)},

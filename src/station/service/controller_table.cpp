@@ -17,10 +17,9 @@ std::vector<NodeId> list_pending_moves(const ControllerTable& table, const SiteI
   const bool is_successor = own_site != nullptr && !own_site->replaced_ids.empty();
   std::vector<NodeId> ids;
   for (const auto& [id, entry] : table.entries) {
-    if (entry.state != ControllerState::kNeverSeen) continue;
+    if (entry.state != ControllerState::kNeverSeen || entry.is_stored_spare) continue;
     const Site& site = *sites.find_site(id);
-    if (!site.is_spare &&
-        (is_successor || site.pump_id != table.pump_id || table.assignments.contains(id)))
+    if (is_successor || site.pump_id != table.pump_id || table.assignments.contains(id))
       ids.push_back(id);
   }
   return ids;
@@ -45,8 +44,10 @@ ControllerEntry make_entry(const ControllerRecord& record, const StateDigest& pu
 }  // namespace
 
 std::size_t ControllerTable::count_entries(ControllerState state) const {
-  return std::count_if(entries.begin(), entries.end(),
-                       [state](const auto& entry) { return entry.second.state == state; });
+  return std::count_if(entries.begin(), entries.end(), [state](const auto& entry) {
+    return entry.second.state == state &&
+           (!entry.second.is_stored_spare || state == ControllerState::kRevoked);
+  });
 }
 
 ControllerTable load_controller_table(PumpClient& pump, const PumpStore& store,
@@ -60,7 +61,7 @@ ControllerTable load_controller_table(PumpClient& pump, const PumpStore& store,
   ControllerTable table{pump.get_greeting().node, state.at("epoch"), state.at("revoked"),
                         parse_assignments(state.at("assignments"))};
   for (const Site& site : sites.get_sites()) {
-    if (is_assigned(site, table)) table.entries.try_emplace(site.id);
+    if (is_assigned(site, table)) table.entries[site.id].is_stored_spare = site.is_spare;
   }
   for (const ControllerRow& row : rows) {
     const Site* site = sites.find_site(row.id);

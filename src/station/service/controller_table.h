@@ -21,6 +21,8 @@ struct ControllerEntry {
   std::optional<std::uint8_t> battery_percent;
   std::optional<Epoch> epoch;
   std::optional<Diagnostics> diagnostics;
+  /// A spare that this pump has never heard. Nothing waits for it.
+  bool is_stored_spare = false;
 };
 
 struct ControllerTable {
@@ -35,6 +37,7 @@ struct ControllerTable {
   /// The stored records may be older than the node's.
   bool has_storage_error = false;
 
+  /// Omits the unrevoked spares in storage.
   std::size_t count_entries(ControllerState state) const;
 };
 

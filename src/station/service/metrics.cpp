@@ -52,7 +52,7 @@ void add_controller_metrics(const ControllerTable& table, WallTime now, MetricWr
   std::size_t silent_count = 0;
   std::size_t low_battery_count = 0;
   for (const auto& [id, entry] : table.entries) {
-    if (entry.state == ControllerState::kRevoked) continue;
+    if (entry.state == ControllerState::kRevoked || entry.is_stored_spare) continue;
     if (now - entry.last_seen_at.value_or(WallTime{}) > kSilenceThreshold) ++silent_count;
     if (entry.battery_percent.value_or(100) < kLowBatteryPercent) ++low_battery_count;
   }

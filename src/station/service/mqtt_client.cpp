@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 #include <mosquitto.h>
 #include <mqtt_protocol.h>
+#include <openssl/ssl.h>
 #include <poll.h>
 
 #include <algorithm>
 #include <asio/ip/address.hpp>
+#include <bit>
 #include <mutex>
 #include <utility>
 
@@ -16,7 +18,6 @@ namespace fieldmesh::station {
 namespace {
 
 constexpr const char* kSystemCertificateDirectory = "/etc/ssl/certs";
-constexpr int kQos = 1;
 constexpr const char* kConnectionProperty = "connection";
 /// CONNECT has no packet id, and no other packet has this one.
 constexpr PacketId kConnectPacket{0};
@@ -63,6 +64,36 @@ bool is_tls_enabled(const BrokerOptions& broker) {
   return broker.ca_file || !(is_loopback || broker.allows_clear_text);
 }
 
+/// The size of a PUBLISH packet without properties, at QoS 1.
+std::size_t compute_packet_size(const MqttMessage& message) {
+  const std::size_t body_size = 2 + message.topic.size() + 2 + 1 + message.payload.size();
+  // The length has 7 bits in each byte.
+  return 1 + (std::bit_width(body_size) + 6) / 7 + body_size;
+}
+
+/// The library's text for a rejected certificate does not say what is wrong with it.
+std::string describe_library_error(mosquitto* handle, std::string_view log_line) {
+  const auto* connection = static_cast<const SSL*>(mosquitto_ssl_get(handle));
+  const auto result = connection != nullptr ? SSL_get_verify_result(connection) : X509_V_OK;
+  if (result == X509_V_OK) return std::string(log_line);
+  return fmt::format(
+      "cannot verify its certificate: {}; check this host's clock and --mqtt-ca-file",
+      X509_verify_cert_error_string(result));
+}
+
+std::string describe_status(int status, std::chrono::seconds keepalive_interval, bool is_accepted) {
+  if (status == MOSQ_ERR_KEEPALIVE)
+    return fmt::format("timeout: no answer for {} s", keepalive_interval.count());
+  if (status == MOSQ_ERR_EAI) return "cannot resolve the host name";
+  const bool is_disconnected = status == MOSQ_ERR_CONN_LOST || status == MOSQ_ERR_PROTOCOL ||
+                               (status == MOSQ_ERR_ERRNO && errno == ECONNRESET);
+  if (is_disconnected && !is_accepted) {
+    return "it did not answer CONNECT; check that this port serves MQTT 5, and that both or "
+           "neither use TLS";
+  }
+  return mosquitto_strerror(status);
+}
+
 }  // namespace
 
 MqttClient::MqttClient(const BrokerOptions& broker, const std::string& client_id,
@@ -78,12 +109,6 @@ MqttClient::MqttClient(const BrokerOptions& broker, const std::string& client_id
   check_status(mosquitto_int_option(handle, MOSQ_OPT_TCP_NODELAY, 1));
   // A message that the broker held back could be older than the acknowledgements before it.
   check_status(mosquitto_int_option(handle, MOSQ_OPT_RECEIVE_MAXIMUM, UINT16_MAX));
-  mosquitto_property* properties = nullptr;  // The library owns them once it has the will.
-  check_status(mosquitto_property_add_string_pair(&properties, MQTT_PROP_USER_PROPERTY,
-                                                  kConnectionProperty, will.connection.c_str()));
-  check_status(mosquitto_will_set_v5(handle, will.topic.c_str(),
-                                     static_cast<int>(will.payload.size()), will.payload.data(),
-                                     kQos, will.is_retained, properties));
   if (broker.username) {
     check_status(mosquitto_username_pw_set(handle, broker.username->c_str(),
                                            broker.password ? broker.password->c_str() : nullptr));
@@ -95,10 +120,43 @@ MqttClient::MqttClient(const BrokerOptions& broker, const std::string& client_id
     check_status(
         mosquitto_tls_set(handle, nullptr, kSystemCertificateDirectory, nullptr, nullptr, nullptr));
   }
-  check_status(mosquitto_connect(handle, broker.host.c_str(), port, kKeepaliveInterval.count()));
+  while (!connect_to_broker(broker.host, port, will)) failure_.reset();
+}
+
+bool MqttClient::connect_to_broker(const std::string& host, int port, const MqttMessage& will) {
+  mosquitto* handle = handle_.get();
+  mosquitto_property* properties = nullptr;  // The library owns them once it has the will.
+  check_status(mosquitto_property_add_string_pair(&properties, MQTT_PROP_USER_PROPERTY,
+                                                  kConnectionProperty, will.connection.c_str()));
+  check_status(mosquitto_will_set_v5(handle, will.topic.c_str(),
+                                     static_cast<int>(will.payload.size()), will.payload.data(),
+                                     qos_, will.is_retained && is_retain_available_, properties));
   requests_[kConnectPacket] = {.sent_at = last_request_time_, .load = window_.record_request(0)};
-  while (!is_acknowledged(kConnectPacket))
-    check_status(mosquitto_loop(handle, /*timeout=*/-1, /*max_packets=*/1));
+  connect_reason_code_ = MQTT_RC_SUCCESS;
+  int status =
+      mosquitto_connect(handle, host.c_str(), port, static_cast<int>(keepalive_interval_.count()));
+  while (status == MOSQ_ERR_SUCCESS && !failure_ && !is_acknowledged(kConnectPacket))
+    status = mosquitto_loop(handle, /*timeout=*/-1, /*max_packets=*/1);
+  if (connect_reason_code_ == MQTT_RC_QOS_NOT_SUPPORTED && std::exchange(qos_, 0) > 0) return false;
+  if (connect_reason_code_ == MQTT_RC_RETAIN_NOT_SUPPORTED &&
+      std::exchange(is_retain_available_, false))
+    return false;
+  check_status(status);
+  return true;
+}
+
+void MqttClient::read_limits(const mosquitto_property* properties) {
+  constexpr bool kSkipsFirst = false;
+  std::uint16_t count = kMaxPublicationCount;
+  mosquitto_property_read_int16(properties, MQTT_PROP_RECEIVE_MAXIMUM, &count, kSkipsFirst);
+  max_publication_count_ = std::min(count, kMaxPublicationCount);
+  std::uint32_t size = MQTT_MAX_PAYLOAD;
+  mosquitto_property_read_int32(properties, MQTT_PROP_MAXIMUM_PACKET_SIZE, &size, kSkipsFirst);
+  max_packet_bytes_ = size;
+  std::uint16_t keepalive_s = 0;
+  mosquitto_property_read_int16(properties, MQTT_PROP_SERVER_KEEP_ALIVE, &keepalive_s, kSkipsFirst);
+  if (keepalive_s > 0)
+    keepalive_interval_ = std::min(keepalive_interval_, std::chrono::seconds{keepalive_s});
 }
 
 template <typename Function>
@@ -108,14 +166,15 @@ PacketId MqttClient::send_request(Function send_packet, bool is_optional,
   int id = 0;
   check_status(send_packet(&id));
   requests_[PacketId{id}] = {last_request_time_, is_optional,
-                             window_.record_request(publication_size)};
+                             window_.record_request(publication_size), publication_size > 0};
+  optional_refusals_.erase(PacketId{id});
   return PacketId{id};
 }
 
 PacketId MqttClient::subscribe_topics(const std::string& filter, bool is_optional) {
   return send_request(
       [&](int* id) {
-        return mosquitto_subscribe_v5(handle_.get(), id, filter.c_str(), kQos,
+        return mosquitto_subscribe_v5(handle_.get(), id, filter.c_str(), qos_,
                                       MQTT_SUB_OPT_RETAIN_AS_PUBLISHED, nullptr);
       },
       is_optional);
@@ -131,14 +190,32 @@ PacketId MqttClient::publish_message(const MqttMessage& message, bool is_optiona
   const std::size_t size = message.topic.size() + message.payload.size();
   const PacketId packet = send_request(
       [&](int* id) {
-        return mosquitto_publish(handle_.get(), id, message.topic.c_str(),
-                                 static_cast<int>(message.payload.size()), message.payload.data(),
-                                 kQos, message.is_retained);
+        const int status = mosquitto_publish(
+            handle_.get(), id, message.topic.c_str(), static_cast<int>(message.payload.size()),
+            message.payload.data(), qos_, message.is_retained && is_retain_available_);
+        if (qos_ > 0 || status != MOSQ_ERR_SUCCESS) return status;
+        // QoS 0 has no acknowledgement. The answer to a later probe shows that it has arrived.
+        return mosquitto_unsubscribe(handle_.get(), id, kProbeFilter);
       },
       is_optional, size);
   transfer_deadline_ = std::max(
       transfer_deadline_, last_request_time_ + std::chrono::seconds(size / kMinBytesPerSecond));
   return packet;
+}
+
+std::optional<std::string> MqttClient::find_refusal(PacketId packet) const {
+  const auto refusal = optional_refusals_.find(packet);
+  if (refusal == optional_refusals_.end()) return std::nullopt;
+  return fmt::format("broker {}: {}", address_, refusal->second);
+}
+
+bool MqttClient::fits_packet_limit(const MqttMessage& message) const {
+  return compute_packet_size(message) <= max_packet_bytes_;
+}
+
+std::string MqttClient::describe_excess_size(const MqttMessage& message) const {
+  return fmt::format("broker {}: its maximum packet size is {} bytes, but {} needs {}", address_,
+                     max_packet_bytes_, message.topic, compute_packet_size(message));
 }
 
 std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds timeout) {
@@ -184,12 +261,21 @@ void MqttClient::set_callbacks() {
   mosquitto_connect_v5_callback_set(handle_.get(), [](mosquitto*, void* owner, int reason_code, int,
                                                       const mosquitto_property* properties) {
     auto& client = *static_cast<MqttClient*>(owner);
-    std::uint16_t limit = kMaxPublicationCount;
-    mosquitto_property_read_int16(properties, MQTT_PROP_RECEIVE_MAXIMUM, &limit,
-                                  /*skip_first=*/false);
-    client.max_publication_count_ = std::min(limit, kMaxPublicationCount);
+    client.connect_reason_code_ = reason_code;
+    client.read_limits(properties);
     client.handle_acknowledgement("CONNECT", kConnectPacket, reason_code);
   });
+  mosquitto_disconnect_callback_set(handle_.get(), [](mosquitto*, void* owner, int reason_code) {
+    // A lower code is a status, which the library also returns.
+    if (reason_code < MQTT_RC_UNSPECIFIED) return;
+    static_cast<MqttClient*>(owner)->record_failure(
+        fmt::format("it has ended the connection: {}", mosquitto_reason_string(reason_code)));
+  });
+  mosquitto_log_callback_set(
+      handle_.get(), [](mosquitto* handle, void* owner, int level, const char* line) {
+        if (level == MOSQ_LOG_ERR)
+          static_cast<MqttClient*>(owner)->record_failure(describe_library_error(handle, line));
+      });
   mosquitto_subscribe_callback_set(
       handle_.get(), [](mosquitto*, void* owner, int id, int, const int* reason_codes) {
         static_cast<MqttClient*>(owner)->handle_acknowledgement("SUBSCRIBE", PacketId{id},
@@ -201,8 +287,7 @@ void MqttClient::set_callbacks() {
   mosquitto_publish_v5_callback_set(handle_.get(), [](mosquitto*, void* owner, int id,
                                                       int reason_code, const mosquitto_property*) {
     auto& client = *static_cast<MqttClient*>(owner);
-    --client.publication_count_;
-    client.handle_acknowledgement("PUBLISH", PacketId{id}, reason_code);
+    if (client.qos_ > 0) client.handle_acknowledgement("PUBLISH", PacketId{id}, reason_code);
   });
   mosquitto_message_v5_callback_set(
       handle_.get(), [](mosquitto* handle, void* owner, const mosquitto_message* message,
@@ -244,7 +329,12 @@ void MqttClient::handle_acknowledgement(const char* packet_name, PacketId packet
   record_packet();
   const auto request = requests_.find(packet);
   if (request == requests_.end()) return;
+  const auto describe_refusal = [&] {
+    return fmt::format("{} refused: {}", packet_name, mosquitto_reason_string(reason_code));
+  };
   if (reason_code < MQTT_RC_UNSPECIFIED || request->second.is_optional) {
+    if (reason_code >= MQTT_RC_UNSPECIFIED) optional_refusals_[packet] = describe_refusal();
+    if (request->second.is_publication) --publication_count_;
     confirmed_time_ = std::max(confirmed_time_, request->second.sent_at);
     window_.record_acknowledgement(request->second.load,
                                    last_packet_time_ - request->second.sent_at);
@@ -252,14 +342,20 @@ void MqttClient::handle_acknowledgement(const char* packet_name, PacketId packet
                   [&](const Stall& stall) { return stall.backlog_end <= confirmed_time_; });
     requests_.erase(request);
   } else {
-    refusal_ = fmt::format("{} refused: {}", packet_name, mosquitto_reason_string(reason_code));
+    record_failure(describe_refusal());
   }
 }
 
+void MqttClient::record_failure(std::string cause) {
+  if (!failure_) failure_ = std::move(cause);
+}
+
 void MqttClient::check_status(int status) const {
-  if (status == MOSQ_ERR_SUCCESS && !refusal_) return;
+  if (status == MOSQ_ERR_SUCCESS && !failure_) return;
   throw std::runtime_error(
-      fmt::format("broker {}: {}", address_, refusal_.value_or(mosquitto_strerror(status))));
+      fmt::format("broker {}: {}", address_,
+                  failure_.value_or(describe_status(status, keepalive_interval_,
+                                                    is_acknowledged(kConnectPacket)))));
 }
 
 }  // namespace fieldmesh::station

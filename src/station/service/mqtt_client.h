@@ -10,6 +10,7 @@
 #include "station/service/publish_window.h"
 
 struct mosquitto;
+struct mqtt5__property;  // NOLINT(bugprone-reserved-identifier): the library's name.
 
 namespace fieldmesh::station {
 
@@ -43,19 +44,16 @@ struct MqttMessage {
   /// response waits until then, so that a command which follows it is not taken for a concurrent
   /// one.
   std::chrono::steady_clock::time_point backlog_end;
-  /// Later messages were discarded while it waited, because the subscription had ended.
-  bool precedes_outage = false;
 };
 
 /// Names a request until the broker has acknowledged it.
 enum class PacketId : int {};
 
-/// One MQTT 5 connection with a clean session, for one thread. It sends everything at QoS 1.
-/// Methods throw if the connection fails or the broker refuses a packet.
+/// One MQTT 5 connection with a clean session, for one thread. It stays within the limits that the
+/// broker states, and publishes at QoS 1 if the broker offers it. Methods throw if the connection
+/// fails or the broker refuses a packet.
 class MqttClient {
  public:
-  static constexpr std::chrono::duration<int> kKeepaliveInterval{15};
-
   /// Returns once the broker has accepted the connection. The broker publishes `will` when the
   /// connection ends for any reason.
   MqttClient(const BrokerOptions& broker, const std::string& client_id, const MqttMessage& will);
@@ -65,11 +63,19 @@ class MqttClient {
   /// A refusal of an optional request does not end the connection.
   PacketId subscribe_topics(const std::string& filter, bool is_optional = false);
   PacketId unsubscribe_topics(const std::string& filter);
+  /// Requires fits_packet_limit().
   PacketId publish_message(const MqttMessage& message, bool is_optional = false);
   /// Waits for network activity, for at most `timeout`. `is_retained` is the publisher's flag.
   std::vector<MqttMessage> receive_messages(std::chrono::milliseconds timeout);
 
   bool is_acknowledged(PacketId packet) const { return !requests_.contains(packet); }
+  /// Why the broker has refused the optional request `packet`, which it has acknowledged.
+  std::optional<std::string> find_refusal(PacketId packet) const;
+  /// A larger publication would end the connection.
+  bool fits_packet_limit(const MqttMessage& message) const;
+  std::string describe_excess_size(const MqttMessage& message) const;
+  /// After this long without an answer, the broker may have ended the connection.
+  std::chrono::seconds get_keepalive_interval() const { return keepalive_interval_; }
   /// False if a further publication would have to wait for an acknowledgement.
   bool has_send_quota() const {
     return publication_count_ < max_publication_count_ && window_.has_capacity();
@@ -87,6 +93,7 @@ class MqttClient {
     std::chrono::steady_clock::time_point sent_at;
     bool is_optional = false;
     PublishWindow::Request load;
+    bool is_publication = false;
   };
 
   struct Stall {
@@ -99,6 +106,9 @@ class MqttClient {
     bool is_extended = false;
   };
 
+  /// Returns false if the broker supports only a lesser will, which the next call then uses.
+  bool connect_to_broker(const std::string& host, int port, const MqttMessage& will);
+  void read_limits(const mqtt5__property* properties);
   /// `send_packet` takes the address at which to store the packet's id, and returns a status.
   template <typename Function>
   PacketId send_request(Function send_packet, bool is_optional = false,
@@ -109,12 +119,19 @@ class MqttClient {
   /// Also detects the end of a stall.
   void record_packet();
   void handle_acknowledgement(const char* packet_name, PacketId packet, int reason_code);
+  /// Keeps the first cause of a failure.
+  void record_failure(std::string cause);
   void check_status(int status) const;
 
   std::string address_;
   std::map<PacketId, PendingRequest> requests_;
   std::size_t publication_count_ = 0;
   std::size_t max_publication_count_ = 0;
+  std::size_t max_packet_bytes_ = SIZE_MAX;
+  std::uint8_t qos_ = 1;
+  bool is_retain_available_ = true;
+  std::chrono::seconds keepalive_interval_{15};
+  int connect_reason_code_ = 0;
   PublishWindow window_;
   /// Until this time, the broker may be silent because a publication is still in transit.
   std::chrono::steady_clock::time_point transfer_deadline_;
@@ -127,7 +144,8 @@ class MqttClient {
   /// For how long this process has polled for an answer since the last one. Its own work does not
   /// count, but a pause does, because the broker may have shared it.
   std::chrono::steady_clock::duration unanswered_duration_{};
-  std::optional<std::string> refusal_;
+  std::optional<std::string> failure_;
+  std::map<PacketId, std::string> optional_refusals_;
   std::vector<MqttMessage> received_messages_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> handle_;
 };

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
-#include <regex>
 #include <sstream>
 #include <utility>
 
@@ -16,10 +15,8 @@ namespace fieldmesh::station {
 namespace {
 
 constexpr std::size_t kBatchMessageCount = 200;
-constexpr std::size_t kMaxCommandBytes = 4096;
-/// A larger response, which only a group has, replaces a waiting one to the same id.
-constexpr std::size_t kMaxRepeatedResponseBytes = 16'384;
 constexpr std::chrono::milliseconds kPollInterval{100};
+constexpr std::chrono::milliseconds kGroupPollInterval{5};
 constexpr std::chrono::seconds kRetryInterval{1};
 /// Commands leave the thread to readings after this time.
 constexpr std::chrono::milliseconds kCommandTimeSlice{50};
@@ -28,13 +25,13 @@ constexpr std::size_t kMaxQueuedCount = 10'000;
 
 SteadyTime get_steady_time() { return std::chrono::steady_clock::now(); }
 
-void push_bounded(std::deque<MqttMessage>& queue, MqttMessage message) {
-  if (queue.size() == kMaxQueuedCount) {
-    spdlog::warn("{} messages are waiting; discarding the oldest, of {}", kMaxQueuedCount,
-                 queue.front().topic);
+template <typename T>
+void push_bounded(std::deque<T>& queue, T item, std::string_view item_name) {
+  if (queue.size() >= kMaxQueuedCount) {
+    spdlog::warn("{} {}s are waiting; discarding the oldest", kMaxQueuedCount, item_name);
     queue.pop_front();
   }
-  queue.push_back(std::move(message));
+  queue.push_back(std::move(item));
 }
 
 ConnectionId generate_connection_id() {
@@ -72,18 +69,6 @@ Json encode_unknown_command(const StoredMessage& stored, const ValveReport& repo
   status["action"] = report.action == ValveAction::kOpen ? "open" : "close";
   for (const char* name : {"duration_s", "created_us", "expires_us"}) status[name] = nullptr;
   return status;
-}
-
-CommandChannel select_channel(const MqttMessage& message) {
-  if (message.is_from_backlog) return CommandChannel::kMqttBacklog;
-  // The broker may have stalled too while this process was busy.
-  return message.is_delayed ? CommandChannel::kMqttOvertaking : CommandChannel::kMqtt;
-}
-
-MessageKind parse_command_kind(const std::string& name) {
-  if (name == "down") return MessageKind::kApplication;
-  if (name == "valve") return MessageKind::kValve;
-  throw ServiceError(kBadRequest, "the topic must end in command/down or command/valve");
 }
 
 }  // namespace
@@ -138,7 +123,7 @@ void MqttSession::connect_to_pump() {
   error_.reset();
   progress_.change_boot(pump_->get_greeting().boot, loaded_cursor_);
   loaded_change_serial_ = progress_.get_position().acknowledged_change_serial;
-  for (MqttMessage& command : commands_) command.precedes_outage = true;
+  for (MqttCommand& command : commands_) command.mark_outage();
   client_.subscribe_topics(get_command_filter());
   online_packet_ = client_.publish_message(make_state_message("online"));
 }
@@ -165,16 +150,16 @@ std::string MqttSession::get_command_filter() const {
 }
 
 void MqttSession::exchange_messages() {
-  const bool has_work =
-      can_execute_command() || (pump_ && events_.empty() && get_steady_time() >= poll_time_);
-  for (MqttMessage& message : client_.receive_messages(has_work ? 0ms : kPollInterval)) {
-    // An empty message only deletes a retained one.
-    if (message.payload.empty()) continue;
-    if (message.payload.size() > kMaxCommandBytes)
-      message.payload = message.payload.substr(0, kMaxCommandBytes + 1);
+  const bool has_work = find_next_command() != commands_.end() ||
+                        (pump_ && events_.empty() && get_steady_time() >= poll_time_);
+  const auto timeout = group_response_.valid() ? kGroupPollInterval : kPollInterval;
+  for (const MqttMessage& message : client_.receive_messages(has_work ? 0ms : timeout)) {
     // A publisher repeats a command that gets no response.
-    push_bounded(commands_, std::move(message));
+    if (auto command = MqttCommand::parse_message(message, station_.commands.allocate_sequence()))
+      push_bounded(commands_, *std::move(command), "command");
   }
+  if (group_response_.valid() && group_response_.wait_for(0s) == std::future_status::ready)
+    queue_response(group_response_.get());
   record_progress();
   if (!pump_) {
     publish_queued_messages();
@@ -183,20 +168,40 @@ void MqttSession::exchange_messages() {
       connect_to_pump();
     return;
   }
-  if (can_execute_command() && check_pump_connection()) {
-    for (const SteadyTime end = get_steady_time() + kCommandTimeSlice;
-         can_execute_command() && get_steady_time() < end; commands_.pop_front()) {
-      handle_command(commands_.front());
-    }
-  }
+  if (find_next_command() != commands_.end() && check_pump_connection()) execute_commands();
   if (pump_ && events_.empty() && get_steady_time() >= poll_time_) load_events();
   publish_queued_messages();
 }
 
-// After a longer silence, the broker may have ended the connection and published `offline`.
-bool MqttSession::can_execute_command() const {
-  return pump_ && !commands_.empty() &&
-         get_steady_time() - client_.get_confirmed_time() < MqttClient::kKeepaliveInterval;
+std::deque<MqttCommand>::iterator MqttSession::find_next_command() {
+  if (!pump_) return commands_.end();
+  // The broker may have ended the connection and published `offline`, or a group's response may
+  // still occupy the link.
+  const bool is_broker_silent =
+      get_steady_time() - client_.get_confirmed_time() >= client_.get_keepalive_interval();
+  return is_broker_silent || group_response_.valid()
+             ? std::ranges::find_if(commands_, &MqttCommand::is_single_close)
+             : commands_.begin();
+}
+
+void MqttSession::execute_commands() {
+  const SteadyTime end = get_steady_time() + kCommandTimeSlice;
+  for (auto next = find_next_command(); next != commands_.end() && get_steady_time() < end;
+       next = find_next_command()) {
+    if (next->is_group()) {
+      group_response_ =
+          std::async(std::launch::async, &MqttCommand::execute_command, std::move(*next),
+                     std::ref(station_.commands), std::cref(token_));
+    } else {
+      queue_response(next->execute_command(station_.commands, token_));
+    }
+    commands_.erase(next);
+  }
+}
+
+void MqttSession::queue_response(MqttMessage response) {
+  std::erase_if(responses_, std::bind_front(is_repeated_response, std::cref(response)));
+  push_bounded(responses_, std::move(response), "response");
 }
 
 void MqttSession::record_progress() {
@@ -207,8 +212,33 @@ void MqttSession::record_progress() {
   for (; !sent_events_.empty(); sent_events_.pop_front()) {
     const auto& [cursor, change_serial, packet] = sent_events_.front();
     if (packet && !client_.is_acknowledged(*packet)) break;
+    if (packet) event_refusal_.reset();
+    if (const auto refusal = packet ? client_.find_refusal(*packet) : std::nullopt) {
+      handle_event_refusal(*refusal);
+      break;
+    }
     progress_.record_acknowledgement(cursor, change_serial);
   }
+  // A broker need not state its limit on payloads.
+  for (; !sent_responses_.empty() && client_.is_acknowledged(sent_responses_.front().packet);
+       sent_responses_.pop_front()) {
+    auto& [response, packet] = sent_responses_.front();
+    const auto refusal = client_.find_refusal(packet);
+    if (refusal && shorten_response(response)) {
+      responses_.push_front(std::move(response));
+    } else if (refusal) {
+      spdlog::warn("discarding a response: {}", *refusal);
+    }
+  }
+}
+
+void MqttSession::handle_event_refusal(const std::string& reason) {
+  event_refusal_ = reason + "; readings and valve events wait, but commands run";
+  events_.clear();
+  sent_events_.clear();
+  loaded_cursor_ = progress_.get_position().acknowledged_cursor;
+  loaded_change_serial_ = progress_.get_position().acknowledged_change_serial;
+  poll_time_ = get_steady_time() + kRetryInterval;
 }
 
 void MqttSession::load_events() {
@@ -284,20 +314,43 @@ void MqttSession::publish_queued_messages() {
     return !responses_.empty() &&
            responses_.front().backlog_end <= client_.get_earliest_arrival_time();
   };
-  while (client_.has_send_quota() && (has_due_response() || !events_.empty())) {
-    if (has_due_response() && (events_.empty() || is_response_next_)) {
-      client_.publish_message(responses_.front());
-      responses_.pop_front();
-      is_response_next_ = false;
+  while (client_.has_send_quota() && (has_due_response() || can_publish_event())) {
+    const bool is_response = has_due_response() && (!can_publish_event() || is_response_next_);
+    if (is_response) {
+      publish_next_response();
     } else {
-      const auto& [cursor, change_serial, message] = events_.front();
-      sent_events_.push_back(
-          {cursor, change_serial,
-           message ? std::optional(client_.publish_message(*message)) : std::nullopt});
-      events_.pop_front();
-      is_response_next_ = true;
+      publish_next_event();
     }
+    is_response_next_ = !is_response;
   }
+}
+
+// An event that is likely to be refused waits for those before it, and none overtakes it.
+bool MqttSession::can_publish_event() const {
+  if (events_.empty()) return false;
+  const std::optional<MqttMessage>& message = events_.front().message;
+  return sent_events_.empty() ||
+         (!event_refusal_ && (!message || client_.fits_packet_limit(*message)));
+}
+
+void MqttSession::publish_next_event() {
+  const auto& [cursor, change_serial, message] = events_.front();
+  if (message && !client_.fits_packet_limit(*message))
+    return handle_event_refusal(client_.describe_excess_size(*message));
+  SentEvent& sent = sent_events_.emplace_back(SentEvent{cursor, change_serial});
+  if (message) sent.packet = client_.publish_message(*message, /*is_optional=*/true);
+  events_.pop_front();
+}
+
+void MqttSession::publish_next_response() {
+  MqttMessage response = std::move(responses_.front());
+  responses_.pop_front();
+  while (!client_.fits_packet_limit(response)) {
+    if (!shorten_response(response))
+      return spdlog::warn("discarding a response: {}", client_.describe_excess_size(response));
+  }
+  const PacketId packet = client_.publish_message(response, /*is_optional=*/true);
+  sent_responses_.push_back({std::move(response), packet});
 }
 
 void MqttSession::publish_checkpoint() {
@@ -319,54 +372,6 @@ MqttMessage MqttSession::make_event(std::string_view device, std::string_view ev
                                     const Json& payload) const {
   return {fmt::format("{}/device/{}/event/{}", topic_prefix_, device, event),
           serialize_json(payload)};
-}
-
-void MqttSession::handle_command(const MqttMessage& message) {
-  static const std::regex pattern(
-      R"(application/\d{1,8}/device/([^/]{0,64})/command/([^/]{0,64}))");
-  std::smatch levels;
-  if (!std::regex_match(message.topic, levels, pattern)) return;
-  Json response{{"id", nullptr}};
-  try {
-    if (message.payload.size() > kMaxCommandBytes) {
-      throw ServiceError("body_too_large", "a command may have at most {} bytes", kMaxCommandBytes);
-    }
-    client::Request body(message.payload);
-    const auto id = body.take_optional<std::string>("id");
-    if (id) response["id"] = *id;
-    if (message.is_retained) {
-      throw ServiceError("retained_command", "a command must be published without the retain flag");
-    }
-    token_.check_candidate(body.take_optional<std::string>("token").value_or(""));
-    const MessageKind kind = parse_command_kind(levels.str(2));
-    const auto controller = parse_node_id(levels.str(1));
-    if (!controller && (levels.str(1) != "group" || kind != MessageKind::kValve)) {
-      throw ServiceError(kBadRequest,
-                         "the topic's device must be a controller id, or group for valves");
-    }
-    const CommandSource source{select_channel(message),
-                               {message.earliest_time, message.latest_time},
-                               message.is_delayed,
-                               message.precedes_outage};
-    Json result = controller
-                      ? station_.commands.execute_command(source, kind, *controller, id, body)
-                      : station_.commands.execute_group_command(source, id, body);
-    spdlog::info("{}: {}", message.topic, result.value("counts", result).dump());
-    response["result"] = std::move(result);
-  } catch (const std::exception& exception) {
-    response["error"] = describe_exception(exception);
-  }
-  MqttMessage event = make_event(levels.str(1), "response", response);
-  event.backlog_end = message.backlog_end;
-  if (event.payload.size() > kMaxRepeatedResponseBytes && !response.at("id").is_null()) {
-    const std::string prefix =
-        fmt::format(R"({{"id":{},"result":)", serialize_json(response.at("id")));
-    std::erase_if(responses_, [&](const MqttMessage& queued) {
-      return queued.topic == event.topic && queued.payload.size() > kMaxRepeatedResponseBytes &&
-             queued.payload.starts_with(prefix);
-    });
-  }
-  push_bounded(responses_, std::move(event));
 }
 
 MqttMessage MqttSession::make_state_message(const char* state) const {

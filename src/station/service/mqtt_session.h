@@ -1,18 +1,18 @@
 #pragma once
 
 #include <deque>
+#include <future>
 
 #include "station/inbox_query.h"
-#include "station/service/access_token.h"
-#include "station/service/mqtt_client.h"
+#include "station/service/mqtt_command.h"
 #include "station/service/publish_progress.h"
 #include "station/service/pump_client.h"
 #include "station/service/station_context.h"
 
 namespace fieldmesh::station {
 
-/// Relays between one connection to the broker and the node, for which it waits. Methods throw
-/// once the connection to the broker has ended.
+/// Relays between one connection to the broker and the node, for which it waits except with a
+/// group. Methods throw once the connection to the broker has ended.
 class MqttSession {
  public:
   MqttSession(StationContext& station, const BrokerOptions& broker, const AccessToken& token,
@@ -23,7 +23,7 @@ class MqttSession {
   /// True while the broker has yet to accept the subscription and the state `online`.
   bool is_starting() const { return pump_ && online_packet_; }
   /// Why no readings are being published.
-  const std::optional<std::string>& get_error() const { return error_; }
+  const std::optional<std::string>& get_error() const { return error_ ? error_ : event_refusal_; }
 
  private:
   struct Event {
@@ -39,6 +39,10 @@ class MqttSession {
     std::uint64_t change_serial;
     std::optional<PacketId> packet;
   };
+  struct SentResponse {
+    MqttMessage message;
+    PacketId packet;
+  };
 
   /// Returns the retained state and checkpoint by topic.
   std::map<std::string, MqttMessage> read_retained_messages();
@@ -48,14 +52,21 @@ class MqttSession {
   bool check_pump_connection();
   std::string get_command_filter() const;
   void record_progress();
+  /// Starts again at the first unacknowledged event, after a pause. Commands continue.
+  void handle_event_refusal(const std::string& reason);
   void load_events();
   void append_events(const Database& database, std::vector<StoredMessage>& batch, InboxCursor last);
   std::optional<MqttMessage> encode_event(const StoredMessage& stored,
                                           const SiteIndex& sites) const;
   void publish_queued_messages();
+  bool can_publish_event() const;
+  void publish_next_event();
+  void publish_next_response();
   void publish_checkpoint();
-  bool can_execute_command() const;
-  void handle_command(const MqttMessage& message);
+  /// Returns `commands_.end()` if no command may start now.
+  std::deque<MqttCommand>::iterator find_next_command();
+  void execute_commands();
+  void queue_response(MqttMessage response);
   MqttMessage make_event(std::string_view device, std::string_view event,
                          const Json& payload) const;
   MqttMessage make_state_message(const char* state) const;
@@ -77,14 +88,19 @@ class MqttSession {
   std::optional<PacketId> checkpoint_packet_;
   SteadyTime next_checkpoint_time_;
   std::optional<std::string> error_;
+  /// Set until the broker accepts the next event, which is sent alone.
+  std::optional<std::string> event_refusal_;
   /// When to connect to the node or to query the inbox again.
   SteadyTime poll_time_;
   InboxCursor loaded_cursor_{};
   std::uint64_t loaded_change_serial_ = 0;
   std::deque<Event> events_;
   std::deque<SentEvent> sent_events_;
-  std::deque<MqttMessage> commands_;
+  std::deque<MqttCommand> commands_;
+  /// Valid while a group runs, which it does on a thread of its own.
+  std::future<MqttMessage> group_response_;
   std::deque<MqttMessage> responses_;
+  std::deque<SentResponse> sent_responses_;
   bool is_response_next_ = true;
 };
 

@@ -16,7 +16,7 @@ void PublishProgress::start_connection(ConnectionId id, std::optional<Connection
                                        const PublishCheckpoint& checkpoint) {
   if (will_id != position_.connection) {
     const PublishCheckpoint held =
-        will_id && checkpoint.boot == position_.boot ? checkpoint : PublishCheckpoint{};
+        checkpoint.boot == position_.boot ? checkpoint : PublishCheckpoint{};
     rewind_to(std::max(position_.cursor, held.cursor), held.change_serial);
   }
   position_.connection = id;

@@ -23,8 +23,8 @@ class PublishProgress {
  public:
   using Clock = std::chrono::steady_clock;
 
-  /// Three times the autosave_interval in packaging/config/mosquitto.conf.
-  static constexpr std::chrono::seconds kBrokerWriteDelay{90};
+  /// Twice the autosave_interval in packaging/config/mosquitto.conf.
+  static constexpr std::chrono::seconds kBrokerWriteDelay{3600};
 
   explicit PublishProgress(const PublishPosition& position);
 
@@ -34,9 +34,8 @@ class PublishProgress {
   }
 
   /// `will_id` names the connection whose will the broker retains. Unless that is the previous
-  /// connection, the messages that may not have been written count as unacknowledged again.
-  /// Another will may be that of an aborted attempt, with or without a crash before it, so the
-  /// retained `checkpoint` then decides.
+  /// connection, the broker may have crashed. The messages that it may not have written, and that
+  /// follow its retained `checkpoint`, then count as unacknowledged again.
   void start_connection(ConnectionId id, std::optional<ConnectionId> will_id,
                         const PublishCheckpoint& checkpoint = {});
   /// `last_shared` is the acknowledged cursor, translated to `boot`.

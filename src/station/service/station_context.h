@@ -1,7 +1,7 @@
 #pragma once
 
 #include "station/service/clock_monitor.h"
-#include "station/service/command_executor.h"
+#include "station/service/command_dispatcher.h"
 
 namespace fieldmesh::station {
 
@@ -42,6 +42,7 @@ struct StationContext {
   const PumpDirectory directory;
   SiteListCache sites;
   CommandExecutor commands{directory, sites};
+  CommandDispatcher http_commands{commands};
   ClockMonitor clock;
   /// Empty without a broker.
   Synchronized<std::optional<BridgeStatus>> bridge_status;
