@@ -9,7 +9,7 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
-constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 4};
+constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 5};
 constexpr std::string_view kChecksumLabel = "fieldmesh authority checksum:";
 constexpr std::string_view kFileKeyLabel = "fieldmesh authority file key:";
 constexpr std::size_t kMinPassphraseLength = 8;

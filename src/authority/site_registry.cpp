@@ -1,6 +1,7 @@
 #include "authority/site_registry.h"
 
 #include <algorithm>
+#include <set>
 
 #include "core/limits.h"
 #include "host/field_center.h"
@@ -79,7 +80,30 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
       changes.reassigned_ids.push_back(id);
   }
   update_former_sites(previous_sites);
+  changes.retired_ids = update_retired_sites(roster);
   return changes;
+}
+
+std::vector<NodeId> SiteRegistry::update_retired_sites(const Roster& roster) {
+  std::set<const Site*> listed_sites;
+  for (const RosterEntry& entry : roster) listed_sites.insert(find_site(entry.id));
+  // A roster of part of the field says nothing about the blocks that it does not list in full.
+  std::set<std::wstring> partial_blocks;
+  for (const Site& site : sites_) {
+    if (!listed_sites.contains(&site) && !revoked_ids_.contains(site.id) && !site.is_spare)
+      partial_blocks.insert(fold_block_name(site.block));
+  }
+  std::vector<NodeId> ids;
+  for (Site& site : sites_) {
+    if (site.role == Role::kPump || listed_sites.contains(&site) ||
+        !revoked_ids_.contains(site.id)) {
+      site.is_retired = false;
+    } else if (!site.is_retired && !partial_blocks.contains(fold_block_name(site.block))) {
+      site.is_retired = true;
+      ids.push_back(site.id);
+    }
+  }
+  return ids;
 }
 
 Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
@@ -193,6 +217,7 @@ Result<> SiteRegistry::install_replacement(const Replacement& replacement) {
   Site& site = sites_[site_indices_.at(replacement.old_id)];
   site.replaced_ids.push_back(replacement.old_id);
   site.id = replacement.new_id;
+  site.is_retired = false;
   site.public_key = public_key;
   record_revoked_count(revoked_ids_, site);
   revoked_ids_.insert(replacement.old_id);

@@ -20,6 +20,8 @@ struct RosterChanges {
   std::vector<NodeId> reassigned_ids;
   /// Listed in the roster, but revoked.
   std::vector<NodeId> skipped_ids;
+  /// Revoked controllers whose rows this roster is the first to lack.
+  std::vector<NodeId> retired_ids;
 };
 
 struct Replacement {
@@ -69,6 +71,8 @@ class SiteRegistry {
       NodeId old_id, const std::optional<PublicKey>& public_key,
       const std::optional<SpareRecord>& spare_record);
 
+  /// Sets Site::is_retired of every site, and returns the ids that were not retired before.
+  std::vector<NodeId> update_retired_sites(const Roster& roster);
   [[nodiscard]] Result<> check_pump_count() const;
 
  private:

@@ -106,6 +106,10 @@ std::string format_changes(const RosterChanges& changes, const AssignmentMap& ta
   if (!changes.skipped_ids.empty()) {
     text += fmt::format("Skipped because revoked: {}\n", format_id_summary(changes.skipped_ids));
   }
+  if (!changes.retired_ids.empty()) {
+    text += fmt::format("Retired because revoked and no longer listed: {}\n",
+                        format_id_summary(changes.retired_ids));
+  }
   std::vector<NodeId> moved_ids;
   std::vector<NodeId> unmoved_ids;
   for (const NodeId id : changes.reassigned_ids)
@@ -154,7 +158,8 @@ Result<> run_provision(const ProvisionOptions& options, Output& output) {
                               {"added_count", changes.added_count},
                               {"updated_count", changes.updated_count},
                               {"reassigned_ids", changes.reassigned_ids},
-                              {"skipped_ids", changes.skipped_ids}};
+                              {"skipped_ids", changes.skipped_ids},
+                              {"retired_ids", changes.retired_ids}};
   if (options.is_dry_run) {
     json["sites"] = registry.get_sites();
     output.print_result(json, text + "Dry run: nothing was written.");

@@ -158,6 +158,12 @@ Result<> check_group_result(const ValveOptions& options, const Json& result) {
                         total_count);
   }
   if (options.method == "valve_status") return {};
+  if (counts.contains("unlisted")) {
+    return make_failure(
+        "the site list lacks {} controller(s) that may be in this block; use the current "
+        "sites.json",
+        counts.at("unlisted").dump());
+  }
   if (!result.at("has_site_list")) {
     return make_failure("no usable sites.json shows whether further valves remain; pass --sites");
   }

@@ -65,7 +65,12 @@ std::string describe_valve_group(const Json& result) {
         fmt::format("Remaining on pump {}: {} valve(s)\n",
                     format_device(pump.at("pump"), pump.at("site")), pump.at("controllers").size());
   }
-  if (!result.at("has_site_list")) text += "No site list: further valves may remain\n";
+  if (const std::vector<std::uint32_t> unlisted = result.at("unlisted_controllers");
+      !unlisted.empty()) {
+    text += fmt::format("Heard, but not in the site list: {}\n", fmt::join(unlisted, ", "));
+  } else if (!result.at("has_site_list")) {
+    text += "No site list: further valves may remain\n";
+  }
   text += fmt::format("Valves: {}", ids.size());
   for (const auto& [name, count] : result.at("counts").items()) {
     text += fmt::format(", {} {}", count.dump(), name);

@@ -32,7 +32,8 @@ struct RemainingPump {
 };
 using RemainingPumps = std::map<NodeId, RemainingPump>;
 
-Json make_group_result(const Json& block, const RemainingPumps& remaining, bool has_site_list) {
+Json make_group_result(const Json& block, const RemainingPumps& remaining,
+                       const std::set<NodeId>& unlisted_ids, bool has_site_list) {
   Json pumps = Json::array();
   for (const auto& [id, pump] : remaining) {
     pumps.push_back({{"pump", id}, {"site", pump.site}, {"controllers", pump.controllers}});
@@ -41,7 +42,8 @@ Json make_group_result(const Json& block, const RemainingPumps& remaining, bool 
           {"counts", nullptr},
           {"valves", Json::array()},
           {"remaining_pumps", pumps},
-          {"has_site_list", has_site_list}};
+          {"unlisted_controllers", unlisted_ids},
+          {"has_site_list", has_site_list && unlisted_ids.empty()}};
 }
 
 void count_valves(Json& result) {
@@ -57,6 +59,8 @@ void count_valves(Json& result) {
   for (const Json& pump : result.value("remaining_pumps", Json::array())) {
     counts["remaining"] += pump.at("controllers").size();
   }
+  if (const std::size_t count = result.value("unlisted_controllers", Json()).size(); count > 0)
+    counts["unlisted"] = count;
   result["counts"] = counts;
 }
 
@@ -103,8 +107,10 @@ std::string make_member_request_id(std::string_view group_id, NodeId controller)
 Json merge_group_results(const std::vector<Json>& results) {
   std::map<NodeId, const Json*> valves;
   std::set<NodeId> covered_ids;
+  std::set<NodeId> unlisted_ids;
   bool has_site_list = false;
   for (const Json& result : results) {
+    unlisted_ids.merge(result.at("unlisted_controllers").get<std::set<NodeId>>());
     has_site_list = has_site_list || result.at("has_site_list").get<bool>();
     for (const Json& valve : result.at("valves")) {
       const NodeId id = valve.at("controller");
@@ -124,7 +130,8 @@ Json merge_group_results(const std::vector<Json>& results) {
       }
     }
   }
-  Json merged = make_group_result(results.front().at("block"), remaining, has_site_list);
+  Json merged =
+      make_group_result(results.front().at("block"), remaining, unlisted_ids, has_site_list);
   for (const auto& [id, valve] : valves) merged["valves"].push_back(*valve);
   count_valves(merged);
   return merged;
@@ -184,8 +191,12 @@ Reply<Json> ValveClient::send_to_group(const ValveGroup& group, const Json& requ
       valve["command"] = *std::move(reply);
     } else if (reply.error().code == "bad_request") {
       return reply;  // The parameters are the same for every valve.
-    } else if (!group && reply.error().code == "destination_revoked") {
-      continue;
+    } else if (reply.error().code == "destination_revoked") {
+      if (!group) continue;
+      reply.error().message +=
+          "; replace the device, or retire its site: delete its row, provision the roster and "
+          "copy sites.json";
+      valve["error"] = reply.error();
     } else {
       valve["error"] = reply.error();
     }
@@ -273,8 +284,11 @@ Reply<Json> ValveClient::select_valves(const ValveGroup& group, bool is_open) {
   FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids, list_own_controllers());
   // These cover an installed spare and an outdated site list. A failure must not prevent a close.
   auto foreign_ids = list_foreign_controllers().value_or(std::map<NodeId, NodeId>{});
+  std::set<NodeId> unlisted_ids;
   std::map<NodeId, Json> members;
-  if (!group) {
+  if (group) {
+    unlisted_ids = find_unlisted_ids(own_ids, foreign_ids);
+  } else {
     for (const NodeId id : own_ids) members[id] = {{"controller", id}, {"site", ""}};
   }
   RemainingPumps remaining;
@@ -287,6 +301,7 @@ Reply<Json> ValveClient::select_valves(const ValveGroup& group, bool is_open) {
         remaining[foreign->second].controllers.insert(id);
       }
     }
+    if (site->is_retired && revoked_ids_.contains(site->id)) continue;
     const bool is_own = own_ids.contains(site->id);
     if (is_own) members[site->id] = {{"controller", site->id}, {"site", site->name}};
     const auto foreign = foreign_ids.extract(site->id);
@@ -307,10 +322,21 @@ Reply<Json> ValveClient::select_valves(const ValveGroup& group, bool is_open) {
     if (site != sites_.end()) pump.site = site->name;
   }
 
-  Json result =
-      make_group_result(group ? Json(*group) : Json(), remaining, contains_pump(sites_, pump_id_));
+  Json result = make_group_result(group ? Json(*group) : Json(), remaining, unlisted_ids,
+                                  contains_pump(sites_, pump_id_));
   for (auto& [id, member] : members) result["valves"].push_back(std::move(member));
   return result;
+}
+
+std::set<NodeId> ValveClient::find_unlisted_ids(std::set<NodeId> ids,
+                                                const std::map<NodeId, NodeId>& foreign_ids) const {
+  for (const auto& [id, pump_id] : foreign_ids) ids.insert(id);
+  for (const Site& site : sites_) {
+    ids.erase(site.id);
+    for (const NodeId id : site.replaced_ids) ids.erase(id);
+  }
+  for (const NodeId id : revoked_ids_) ids.erase(id);
+  return ids;
 }
 
 RequestError ValveClient::describe_foreign_controller(NodeId controller, const Site* site) const {

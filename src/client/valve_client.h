@@ -13,8 +13,8 @@ namespace fieldmesh::client {
 /// The name of a block, or nullopt for every controller.
 using ValveGroup = std::optional<std::string>;
 
-/// Each valve gets an ordinary command of its own, so a group has no state on the pump. A group's
-/// result is {"block", "counts", "valves", "remaining_pumps", "has_site_list"}; see docs/valves.md.
+/// Each valve gets an ordinary command of its own, so a group has no state on the pump.
+/// docs/valves.md describes a group's result.
 class ValveClient {
  public:
   /// `client` is connected to the pump `pump_id`. It and `sites` must outlive this object.
@@ -47,6 +47,9 @@ class ValveClient {
   /// may be at either, so it is in both, with "assigned_pump". Unless `is_open` is set, a site's
   /// replaced devices are members until they are revoked, because they may still drive its valve.
   Reply<Json> select_valves(const ValveGroup& group, bool is_open);
+  /// Returns the unrevoked ids of both arguments that the site list lacks. Any block may have them.
+  std::set<NodeId> find_unlisted_ids(std::set<NodeId> ids,
+                                     const std::map<NodeId, NodeId>& foreign_ids) const;
   RequestError describe_foreign_controller(NodeId controller, const Site* site) const;
 
   BlockingClient& client_;

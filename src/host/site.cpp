@@ -40,9 +40,12 @@ Result<NodeId> resolve_device(std::string_view text, const std::vector<Site>& si
   }
   const std::wstring key = fold_lookup_name(text);
   std::vector<NodeId> matches;
+  std::vector<NodeId> retired_matches;
   for (const Site& site : sites) {
-    if (!site.name.empty() && fold_lookup_name(site.name) == key) matches.push_back(site.id);
+    if (!site.name.empty() && fold_lookup_name(site.name) == key)
+      (site.is_retired ? retired_matches : matches).push_back(site.id);
   }
+  if (matches.empty()) matches = std::move(retired_matches);
   if (matches.size() == 1) return matches.front();
   if (matches.empty()) return make_input_error("{:?} is not a node id or a site name", text);
   return make_input_error("site name {:?} is ambiguous; give one of the ids {}", text,

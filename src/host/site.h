@@ -67,6 +67,8 @@ struct Site {
   std::uint16_t revoked_count_at_issue = 0;
   /// The pumps that the roster gave this site earlier. The installed identity may still name one.
   std::vector<NodeId> former_pump_ids;
+  /// The device is revoked, and the roster no longer has the site. Its block does not wait for it.
+  bool is_retired = false;
 
   bool operator==(const Site&) const = default;
 };
@@ -81,7 +83,8 @@ void project_geo_positions(std::vector<Site*> sites);
 /// Returns false if `text` has only digits, so that the meaning of an id depends on no site list.
 bool is_site_name(std::string_view text);
 
-/// Returns the id in `text`, or the current device of the only site with the name `text`.
+/// Returns the id in `text`, or the current device of the only site with the name `text`. A
+/// retired site counts only if no other has that name.
 [[nodiscard]] Result<NodeId> resolve_device(std::string_view text, const std::vector<Site>& sites);
 
 }  // namespace fieldmesh

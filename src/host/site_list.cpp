@@ -58,6 +58,7 @@ void to_json(Json& json, const Site& site) {
   if (!site.block.empty()) json["block"] = site.block;
   if (site.is_solar) json["solar"] = true;
   if (site.is_spare) json["spare"] = true;
+  if (site.is_retired) json["retired"] = true;
   if (site.revoked_count_at_issue != 0) json["revoked_count"] = site.revoked_count_at_issue;
   for (const FormerSite& former : site.former_sites) {
     Json entry{{"id", former.device},
@@ -76,7 +77,8 @@ void from_json(const Json& json, Site& site) {
           .block = json.value("block", ""),
           .is_solar = json.value("solar", false),
           .is_spare = json.value("spare", false),
-          .revoked_count_at_issue = json.value("revoked_count", std::uint16_t{0})};
+          .revoked_count_at_issue = json.value("revoked_count", std::uint16_t{0}),
+          .is_retired = json.value("retired", false)};
   read_positions(json, site);
   if (json.contains("pump_id")) site.pump_id = convert_node_id(json.at("pump_id"));
   for (const Json& id : json.value("replaced_ids", Json::array())) {

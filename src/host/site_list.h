@@ -8,7 +8,7 @@
 
 namespace fieldmesh {
 
-inline constexpr DocumentFormat kSiteListFormat{"fieldmesh-sites", 2};
+inline constexpr DocumentFormat kSiteListFormat{"fieldmesh-sites", 3};
 
 /// The conversions that nlohmann::json finds by name. from_json() throws on invalid input.
 void to_json(nlohmann::ordered_json& json, const Site& site);

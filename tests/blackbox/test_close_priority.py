@@ -12,7 +12,7 @@ broker = test_delayed_commands.broker
 proxy = test_delayed_commands.proxy
 
 
-@pytest.mark.parametrize("interface", ["mqtt"])
+@pytest.mark.parametrize("interface", ["http", "mqtt"])
 def test_close_overtakes_a_running_group(station, broker, proxy, interface):
     broker.start_bridge()
     broker.wait_for_bridge()

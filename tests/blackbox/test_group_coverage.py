@@ -184,3 +184,61 @@ def test_close_of_a_block_reaches_a_replaced_device_until_it_is_revoked(
     (tmp_path / "replace.order").write_text(order)
     run_on_node(PUMP, "submit", tmp_path / "replace.order")
     assert list_members(run_valve("close", "--block=North", expected_status=1)) == [new_id]
+
+
+@pytest.mark.parametrize("unlisted_id", [OWN, FOREIGN])
+def test_block_fails_while_a_heard_controller_is_unlisted(station, run_valve, unlisted_id):
+    station.update_site(50, block="East")
+    current_list = station.site_list_path.read_text()
+    document = json.loads(current_list)
+    document["sites"] = [site for site in document["sites"] if site["id"] != unlisted_id]
+    station.site_list_path.write_text(json.dumps(document))
+    station.start_server()
+    assert f"({unlisted_id})" in wait_until(lambda: station.get_alarms().get("controllers_unlisted"))
+    for result in (
+        run_valve("open", "--block=East", "--duration=1h", expected_status=1),
+        run_valve("close", "--block=East", expected_status=1),
+        station.post_json("valves", action="close", block="East"),
+    ):
+        assert (list_members(result), result["unlisted_controllers"]) == ([50], [unlisted_id])
+        assert (result["counts"]["unlisted"], result["has_site_list"]) == (1, False)
+
+    station.site_list_path.write_text(current_list)
+    run_valve("close", "--block=East")
+    assert "controllers_unlisted" not in station.get_alarms()
+
+
+def test_block_does_not_wait_for_a_retired_site(
+    station, run_valve, run_fieldmesh, run_on_node, tmp_path
+):
+    def provision_roster(text):
+        (tmp_path / "roster.csv").write_text(text)
+        result = json.loads(run_fieldmesh("provision", "roster.csv", "--json").stdout)
+        shutil.copy("identities/sites.json", station.site_list_path)
+        return result["retired_ids"]
+
+    meadow, pond = (f"{node_id},controller,{node_id},9,{PUMP},East,{name}\n"
+                    for node_id, name in ((50, "Meadow"), (51, "Pond")))
+    provision_roster(ROSTER + meadow + pond)
+    run_on_node(PUMP, "submit", run_fieldmesh("revoke", 51, "--yes").stdout.strip())
+    assert provision_roster(ROSTER) == [], "this roster covers only part of the field"
+    result = run_valve("open", "--block=East", "--duration=1h", expected_status=1)
+    assert "retire its site" in result["valves"][1]["error"]["message"]
+
+    assert provision_roster(ROSTER + meadow) == [51]
+    assert list_members(run_valve("open", "--block=East", "--duration=1h")) == [50]
+    assert provision_roster(ROSTER + meadow + pond.replace("51", "52")) == []
+    assert run_valve("close", "Pond")["controller"] == 52
+    run_fieldmesh("replace", 51, "--with=53", "--yes")
+    shutil.copy("identities/sites.json", station.site_list_path)
+    assert list_members(run_valve("close", "--block=East")) == [50, 52, 53]
+
+
+def test_spare_in_storage_is_neither_silent_nor_a_straggler(station):
+    station.update_site(50, spare=True)
+    station.update_site(51)
+    station.start_server()
+    rotation = station.get_json("rotation")
+    assert [entry["id"] for entry in rotation["stragglers"]] == [51]
+    assert (rotation["total_count"], rotation["never_seen_count"]) == (2, 1)
+    assert b"\nfieldmesh_silent_controllers 1\n" in station.send_request("/metrics")[1]

@@ -86,7 +86,8 @@ def test_commands_run_in_order_of_arrival_after_a_pause(station):
             for duration_s in range(1, 10)
         ]
         time.sleep(1.5)
-        connections.append(start_post(station, VALVE_PATH, early_connection, action="close"))
+        close = {"action": "close", "all": True}
+        connections.append(start_post(station, "valves", early_connection, **close))
         station.process.send_signal(signal.SIGCONT)
         assert not any("error" in read_response(connection) for connection in connections)
     durations = [command["duration_s"] for command in reversed(station.get_valve_commands())]

@@ -85,8 +85,8 @@ TEST_F(FileTest, RoundTripsASiteListAndRejectsANewerVersion) {
                                     .public_key = PublicKey{9}}};
   ASSERT_TRUE(save_site_list(path, sites));
   EXPECT_EQ(load_site_list(path).value(), sites);
-  ASSERT_TRUE(write_file_atomically(path, R"({"format": "fieldmesh-sites", "version": 3})"));
-  EXPECT_THAT(get_error_message(load_site_list(path)), HasSubstr("format version 3"));
+  ASSERT_TRUE(write_file_atomically(path, R"({"format": "fieldmesh-sites", "version": 4})"));
+  EXPECT_THAT(get_error_message(load_site_list(path)), HasSubstr("format version 4"));
 }
 
 }  // namespace

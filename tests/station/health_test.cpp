@@ -50,5 +50,12 @@ TEST_F(HealthTest, RevocationEndsTheAlarmOfAClone) {
   EXPECT_EQ(get_alarm_message("identity_cloned"), "");
 }
 
+TEST_F(HealthTest, AlarmsNameSites) {
+  health.sites.index =
+      std::make_shared<SiteIndex>(std::vector<Site>{{.id = NodeId{17}, .name = "Long Acre"}});
+  health.interrupted_ids = {NodeId{17}, NodeId{18}};
+  EXPECT_THAT(get_alarm_message("irrigation_interrupted"), HasSubstr(R"((17 "Long Acre", 18))"));
+}
+
 }  // namespace
 }  // namespace fieldmesh::station

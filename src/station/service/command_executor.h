@@ -47,14 +47,6 @@ class CommandExecutor {
   std::uint64_t allocate_sequence() { return ++last_sequence_; }
   /// Returns the node's response, or a group's result.
   Json execute_command(const StationCommand& command, const CommandSource& source);
-  Json execute_command(const CommandSource& source, MessageKind kind, NodeId controller,
-                       const std::optional<std::string>& id, client::Request& body) {
-    return execute_command(parse_command(kind, controller, id, body), source);
-  }
-  Json execute_group_command(const CommandSource& source, const std::optional<std::string>& id,
-                             client::Request& body) {
-    return execute_command(parse_command(MessageKind::kValve, std::nullopt, id, body), source);
-  }
   /// Passes `request` to the node, unless `controller` belongs to another pump. `source` is null
   /// for a request that changes nothing.
   Json send_to_controller(NodeId controller, Json request, const CommandSource* source = nullptr);

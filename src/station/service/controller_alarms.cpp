@@ -1,11 +1,12 @@
 #include "station/service/controller_alarms.h"
+
 #include "pump/clone_detector.h"
 #include "pump/pump_store.h"
+#include "station/service/device_list.h"
 
 namespace fieldmesh::station {
 namespace {
 
-constexpr std::size_t kMaxListedIdCount = 10;
 constexpr std::chrono::days kIncidentAlarmDuration{1};
 /// Either leaves 8 of an outbox's 10 hours, at a reading every 30 s.
 constexpr std::chrono::hours kAlarmSilence{2};
@@ -22,53 +23,73 @@ std::vector<NodeId> find_unrevoked_ids(const ControllerTable& table, Predicate i
 
 }  // namespace
 
-Incidents load_incidents(const Database& database, WallTime now) {
-  Incidents incidents;
+std::vector<NodeId> query_interrupted_ids(const Database& database, WallTime now) {
   static_assert(to_underlying(ValveOutcome::kInterrupted) == 5,
                 "see the index interrupted_commands");
-  // A command from before the restart that had no effect does not clear the alarm.
+  std::set<NodeId> ids;
+  // A command from before the restart that had no effect does not clear the alarm. The named
+  // indexes keep the planner from scanning every command.
   for (Query row = database.start_query(
-           "SELECT DISTINCT destination FROM commands AS last "
+           "SELECT destination FROM commands AS last INDEXED BY interrupted_commands "
            "WHERE valve_outcome = 5 AND updated_at_ms > ? AND NOT EXISTS ("
-           "  SELECT 1 FROM commands WHERE destination = last.destination AND kind = last.kind"
+           "  SELECT 1 FROM commands INDEXED BY commands_by_kind"
+           "  WHERE destination = last.destination AND kind = last.kind"
            "  AND position > last.position"
            "  AND (created_at_ms >= last.updated_at_ms OR valve_outcome NOT IN (?, ?, ?, ?)))",
            now - kIncidentAlarmDuration, ValveOutcome::kExpired, ValveOutcome::kRefused,
            ValveOutcome::kCancelled, ValveOutcome::kDuplicate);
        row.fetch_row();) {
-    incidents.interrupted_ids.push_back(row.get_integer<NodeId>(0));
+    ids.insert(row.get_integer<NodeId>(0));
   }
-  return incidents;
+  return {ids.begin(), ids.end()};
 }
 
-std::string format_id_list(std::vector<NodeId> ids) {
-  const char* ellipsis = ids.size() > kMaxListedIdCount ? ", ..." : "";
-  ids.resize(std::min(ids.size(), kMaxListedIdCount));
-  return fmt::format("{}{}", fmt::join(ids, ", "), ellipsis);
+std::vector<NodeId> query_unlisted_ids(const Database& database, const SiteIndex& sites) {
+  if (sites.get_sites().empty()) return {};
+  std::set<NodeId> ids;
+  for (Query row =
+           database.start_query("SELECT id FROM controllers UNION ALL "
+                                "SELECT id FROM heard_devices WHERE reporter NOT IN (0, id)");
+       row.fetch_row();) {
+    if (const auto id = row.get_integer<NodeId>(0); sites.find_site(id) == nullptr) ids.insert(id);
+  }
+  return {ids.begin(), ids.end()};
 }
 
-std::optional<std::string> check_interruptions(const Incidents& incidents) {
-  const std::vector<NodeId>& ids = incidents.interrupted_ids;
+std::optional<std::string> check_unlisted_controllers(std::vector<NodeId> ids,
+                                                      const ControllerTable& table,
+                                                      const SiteIndex& sites) {
+  std::erase_if(ids, [&table](NodeId id) { return table.revoked_ids.contains(id); });
+  if (ids.empty()) return std::nullopt;
+  return fmt::format(
+      "the site list lacks {} controller(s) that a pump has heard ({}), so a block may miss them; "
+      "copy the current sites.json to this pump",
+      ids.size(), format_device_list(ids, sites));
+}
+
+std::optional<std::string> check_interruptions(const std::vector<NodeId>& ids,
+                                               const SiteIndex& sites) {
   if (ids.empty()) return std::nullopt;
   return fmt::format(
       "a restart has closed the valve of {} controller(s) early ({}); open or close it to clear "
       "this",
-      ids.size(), format_id_list(ids));
+      ids.size(), format_device_list(ids, sites));
 }
 
-std::optional<std::string> check_clones(const ControllerTable& table, WallTime now) {
+std::optional<std::string> check_clones(const ControllerTable& table, WallTime now,
+                                        const SiteIndex& sites) {
   const auto ids = find_unrevoked_ids(table, [now](const ControllerEntry& entry) {
     return entry.diagnostics && to_wall_time(entry.diagnostics->cloned_at) > now - kCloneHoldTime;
   });
   if (ids.empty()) return std::nullopt;
   return fmt::format(
       "several devices run one identity ({}), so opens are refused and a close reaches only one; "
-      "run "
-      "`fieldmesh replace`",
-      format_id_list(ids));
+      "run `fieldmesh replace`",
+      format_device_list(ids, sites));
 }
 
-std::optional<std::string> check_outboxes(const ControllerTable& table, WallTime now) {
+std::optional<std::string> check_outboxes(const ControllerTable& table, WallTime now,
+                                          const SiteIndex& sites) {
   const auto ids = find_unrevoked_ids(table, [now](const ControllerEntry& entry) {
     return now - entry.last_seen_at.value_or(now) > kAlarmSilence ||
            (entry.diagnostics && entry.diagnostics->report.outbox_percent >= kAlarmOutboxPercent);
@@ -77,10 +98,11 @@ std::optional<std::string> check_outboxes(const ControllerTable& table, WallTime
   return fmt::format(
       "{} controller(s) have been silent for {} hours or have filled {}% of their outbox ({}); a "
       "full outbox refuses new readings",
-      ids.size(), kAlarmSilence.count(), kAlarmOutboxPercent, format_id_list(ids));
+      ids.size(), kAlarmSilence.count(), kAlarmOutboxPercent, format_device_list(ids, sites));
 }
 
-std::optional<std::string> check_key_suspects(const ControllerTable& table, NodeId own_suspect) {
+std::optional<std::string> check_key_suspects(const ControllerTable& table, NodeId own_suspect,
+                                              const SiteIndex& sites) {
   std::map<NodeId, int> report_counts{{own_suspect, 1}};
   for (const auto& [id, entry] : table.entries) {
     // A suspicion ends with the state in which it arose.
@@ -96,7 +118,7 @@ std::optional<std::string> check_key_suspects(const ControllerTable& table, Node
   std::vector<std::string> entries;
   for (const auto& [count, id] : suspects) {
     if (entries.size() < kMaxListedCount)
-      entries.push_back(fmt::format("{} according to {} node(s)", id, count));
+      entries.push_back(fmt::format("{} according to {} node(s)", format_device(id, sites), count));
   }
   return fmt::format(
       "{} device(s) keep offering other network keys ({}); revoke one that several nodes name, "

@@ -5,20 +5,22 @@
 
 namespace fieldmesh::station {
 
-/// What the database has recorded about interruptions.
-struct Incidents {
-  /// The controllers whose last valve command a restart has interrupted in the last day.
-  std::vector<NodeId> interrupted_ids;
-};
+/// Returns the controllers whose last valve command a restart has interrupted in the last day.
+std::vector<NodeId> query_interrupted_ids(const Database& database, WallTime now);
+/// Returns the controllers that this pump or another has heard and `sites` lacks, revoked or not.
+std::vector<NodeId> query_unlisted_ids(const Database& database, const SiteIndex& sites);
 
-Incidents load_incidents(const Database& database, WallTime now);
-/// Lists the first few.
-std::string format_id_list(std::vector<NodeId> ids);
-
-std::optional<std::string> check_interruptions(const Incidents& incidents);
-std::optional<std::string> check_clones(const ControllerTable& table, WallTime now);
-std::optional<std::string> check_outboxes(const ControllerTable& table, WallTime now);
+std::optional<std::string> check_interruptions(const std::vector<NodeId>& ids,
+                                               const SiteIndex& sites);
+std::optional<std::string> check_unlisted_controllers(std::vector<NodeId> ids,
+                                                      const ControllerTable& table,
+                                                      const SiteIndex& sites);
+std::optional<std::string> check_clones(const ControllerTable& table, WallTime now,
+                                        const SiteIndex& sites);
+std::optional<std::string> check_outboxes(const ControllerTable& table, WallTime now,
+                                          const SiteIndex& sites);
 /// `own_suspect` is the pump's MeshStatus::key_suspect.
-std::optional<std::string> check_key_suspects(const ControllerTable& table, NodeId own_suspect);
+std::optional<std::string> check_key_suspects(const ControllerTable& table, NodeId own_suspect,
+                                              const SiteIndex& sites);
 
 }  // namespace fieldmesh::station

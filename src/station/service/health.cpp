@@ -1,6 +1,7 @@
 #include "station/service/health.h"
 
 #include "host/time_text.h"
+#include "station/service/device_list.h"
 #include "station/system_wall_clock.h"
 
 namespace fieldmesh::station {
@@ -20,7 +21,8 @@ void inspect_database(StationContext& station, Health& health) {
   health.available_bytes =
       std::filesystem::space(directory.get_root()).available +
       page_bytes * database.query_integer<std::uintmax_t>("PRAGMA freelist_count");
-  health.incidents = load_incidents(database, health.time);
+  health.interrupted_ids = query_interrupted_ids(database, health.time);
+  health.unlisted_ids = query_unlisted_ids(database, *health.sites.index);
   health.losses = load_reading_losses(database, health.time);
   health.clock_fault = station.clock.find_fault(database, load_uptime_record(directory.get_root()));
 }
@@ -42,7 +44,7 @@ void query_node(StationContext& station, Health& health) {
 Message check_pump_revocation(const Health& health) {
   const auto& table = health.controllers;
   if (!table || !table->revoked_ids.contains(table->pump_id)) return std::nullopt;
-  return fmt::format("pump {} is revoked", table->pump_id);
+  return fmt::format("pump {} is revoked", format_device(table->pump_id, *health.sites.index));
 }
 
 Message check_orders(const Health& health) {
@@ -102,14 +104,14 @@ Message check_replaced_devices(const Health& health) {
   }
   if (ids.empty()) return std::nullopt;
   return fmt::format("replaced devices are not revoked yet ({}); submit their orders",
-                     format_id_list(ids));
+                     format_device_list(ids, *health.sites.index));
 }
 
 Message check_pending_moves(const Health& health) {
   if (!health.controllers || health.controllers->pending_move_ids.empty()) return std::nullopt;
   const std::vector<NodeId>& ids = health.controllers->pending_move_ids;
   return fmt::format("{} moved controller(s) have not reported to this pump yet ({})", ids.size(),
-                     format_id_list(ids));
+                     format_device_list(ids, *health.sites.index));
 }
 
 Message check_bridge(const Health& health) {
@@ -145,6 +147,7 @@ Health collect_health(StationContext& station) {
 std::vector<Alarm> evaluate_alarms(const Health& health) {
   static const ControllerTable no_controllers;
   const ControllerTable& controllers = health.controllers ? *health.controllers : no_controllers;
+  const SiteIndex& sites = *health.sites.index;
   const bool has_node = health.node.has_value();
   const bool has_table = health.controllers.has_value();
   const bool has_database = health.available_bytes.has_value();
@@ -156,18 +159,22 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
       {"restore_unconfirmed", "critical", check_quarantine(health), has_node},
       {"no_neighbors", "critical", check_neighbors(health), has_node},
       {"key_contested", "critical",
-       check_key_suspects(controllers, health.node ? health.node->key_suspect : kNoNode),
+       check_key_suspects(controllers, health.node ? health.node->key_suspect : kNoNode, sites),
        has_table},
-      {"identity_cloned", "critical", check_clones(controllers, health.time), has_table},
-      {"readings_lost", "warning", check_lost_readings(health.losses), has_database},
-      {"readings_unverified", "warning", check_unverified_gaps(health.losses), has_database},
-      {"refill_in_progress", "warning", check_refill(controllers), has_table},
-      {"outbox_filling", "warning", check_outboxes(controllers, health.time), has_table},
-      {"irrigation_interrupted", "warning", check_interruptions(health.incidents), has_database},
+      {"identity_cloned", "critical", check_clones(controllers, health.time, sites), has_table},
+      {"readings_lost", "warning", check_lost_readings(health.losses, sites), has_database},
+      {"readings_unverified", "warning", check_unverified_gaps(health.losses, sites), has_database},
+      {"refill_in_progress", "warning", check_refill(controllers, sites), has_table},
+      {"outbox_filling", "warning", check_outboxes(controllers, health.time, sites), has_table},
+      {"irrigation_interrupted", "warning", check_interruptions(health.interrupted_ids, sites),
+       has_database},
       {"clock_wrong", "warning", check_clocks(health), has_database},
       {"disk_low", "warning", check_available_space(health), has_database},
       {"database_reader_stalled", "warning", check_write_ahead_log(health), has_database},
       {"site_list_unusable", "warning", check_site_list(health)},
+      {"controllers_unlisted", "warning",
+       has_table ? check_unlisted_controllers(health.unlisted_ids, controllers, sites) : Message(),
+       has_table && has_database},
       {"replaced_not_revoked", "warning", check_replaced_devices(health), has_table},
       {"moves_pending", "warning", check_pending_moves(health), has_table},
       {"mqtt_down", "warning", check_bridge(health)},

@@ -15,7 +15,8 @@ struct Health {
   std::optional<std::string> node_error;
   std::optional<std::string> storage_error;
   SiteListCache::Snapshot sites;
-  Incidents incidents;
+  std::vector<NodeId> interrupted_ids;
+  std::vector<NodeId> unlisted_ids;
   ReadingLosses losses;
   std::uintmax_t database_bytes = 0;
   std::uintmax_t write_ahead_log_bytes = 0;

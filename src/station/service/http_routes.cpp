@@ -185,29 +185,26 @@ Json ping_controller(StationContext& station, const HttpRequest& request) {
                    client::kDefaultPingTimeout);
 }
 
-CommandSource get_command_source(const HttpRequest& request) {
-  const SteadyTime time = request.arrival_time;
-  return {CommandChannel::kHttp, {time - kArrivalResolution, time + kArrivalResolution}};
-}
-
-template <MessageKind kKind>
-Json submit_command(StationContext& station, const HttpRequest& request) {
-  client::Request body(request.body);
-  const auto id = body.take_optional<std::string>("id");
-  return station.commands.execute_command(get_command_source(request), kKind,
-                                          get_path_controller(request), id, body);
-}
-
-Json submit_group_command(StationContext& station, const HttpRequest& request) {
-  client::Request body(request.body);
-  const auto id = body.take_optional<std::string>("id");
-  return station.commands.execute_group_command(get_command_source(request), id, body);
-}
-
 HttpResponse make_mutation_response(const HttpRequest& request, const Json& result) {
   spdlog::info("POST {} from {}: {}", request.path, request.remote_address,
                serialize_json(result.value("counts", result)));
   return make_json_response(result);
+}
+
+void submit_command(StationContext& station, MessageKind kind, bool is_group,
+                    const HttpRequest& request, const HttpResponder& respond) {
+  check_parameters(request, {});
+  client::Request body(request.body);
+  const auto id = body.take_optional<std::string>("id");
+  const auto controller = is_group ? std::nullopt : std::optional(get_path_controller(request));
+  station.http_commands.submit_command(
+      parse_command(kind, controller, id, body),
+      {request.arrival_time - kArrivalResolution, request.arrival_time + kArrivalResolution},
+      [request, respond](const client::Reply<Json>& reply) {
+        respond(reply ? make_mutation_response(request, *reply)
+                      : make_exception_response(
+                            ServiceError(reply.error().code, "{}", reply.error().message)));
+      });
 }
 
 template <HttpResponse (*kHandler)(StationContext&, const HttpRequest&)>
@@ -255,6 +252,10 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
            respond(make_mutation_response(request, handler(station, request)));
          }});
   };
+  const auto add_command = [&](std::string_view path, MessageKind kind, bool is_group = false) {
+    routes.push_back({"POST", path, HttpLane::kCommand,
+                      std::bind_front(submit_command, std::ref(station), kind, is_group)});
+  };
 
   add_query("/api/v1/status", HttpLane::kHealth, serve_without_parameters<serve_status>);
   add_query("/metrics", HttpLane::kHealth, serve_metrics);
@@ -269,11 +270,9 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
   add_query("/api/v1/readings.csv", HttpLane::kDatabase,
             std::bind_front(serve_csv, ConcurrencyLimit(kMaxExportCount)), /*is_shareable=*/false);
   add_query("/api/v1/gaps", HttpLane::kDatabase, serve_without_parameters<serve_gaps>);
-  add_mutation("/api/v1/valves", HttpLane::kCommand, submit_group_command);
-  add_mutation("/api/v1/controllers/*/valve", HttpLane::kCommand,
-               submit_command<MessageKind::kValve>);
-  add_mutation("/api/v1/controllers/*/messages", HttpLane::kCommand,
-               submit_command<MessageKind::kApplication>);
+  add_command("/api/v1/valves", MessageKind::kValve, /*is_group=*/true);
+  add_command("/api/v1/controllers/*/valve", MessageKind::kValve);
+  add_command("/api/v1/controllers/*/messages", MessageKind::kApplication);
   add_mutation("/api/v1/orders", HttpLane::kMesh, limit_concurrency(submit_order, kMaxOrderCount));
   add_mutation("/api/v1/controllers/*/ping", HttpLane::kMesh,
                limit_concurrency(ping_controller, kMaxPingCount));

@@ -7,7 +7,7 @@ namespace fieldmesh::station {
 
 /// Each lane has its own threads, so a request waits only for others of its lane.
 enum class HttpLane : std::uint8_t {
-  /// Runs one request at a time, in order of arrival.
+  /// Passes commands to the CommandDispatcher, in order of arrival.
   kCommand,
   /// Orders and pings, which wait for the mesh.
   kMesh,

@@ -136,7 +136,7 @@ bool MqttClient::connect_to_broker(const std::string& host, int port, const Mqtt
   int status =
       mosquitto_connect(handle, host.c_str(), port, static_cast<int>(keepalive_interval_.count()));
   while (status == MOSQ_ERR_SUCCESS && !failure_ && !is_acknowledged(kConnectPacket))
-    status = mosquitto_loop(handle, /*timeout=*/-1, /*max_packets=*/1);
+    status = poll_connection(kProbeInterval);
   if (connect_reason_code_ == MQTT_RC_QOS_NOT_SUPPORTED && std::exchange(qos_, 0) > 0) return false;
   if (connect_reason_code_ == MQTT_RC_RETAIN_NOT_SUPPORTED &&
       std::exchange(is_retain_available_, false))
@@ -230,7 +230,7 @@ std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds 
        received_packet_count_ != count && received_packet_count_ < kMaxPacketsPerReceive;
        timeout = {}) {
     count = received_packet_count_;
-    poll_connection(timeout);
+    check_status(poll_connection(timeout));
   }
   if (received_packet_count_ == 0 && !requests_.empty())
     unanswered_duration_ +=
@@ -240,7 +240,7 @@ std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds 
   return std::exchange(received_messages_, {});
 }
 
-void MqttClient::poll_connection(std::chrono::milliseconds timeout) {
+int MqttClient::poll_connection(std::chrono::milliseconds timeout) {
   mosquitto* handle = handle_.get();
   pollfd descriptor{.fd = mosquitto_socket(handle), .events = POLLIN};
   if (mosquitto_want_write(handle)) descriptor.events |= POLLOUT;
@@ -248,13 +248,14 @@ void MqttClient::poll_connection(std::chrono::milliseconds timeout) {
   ::poll(&descriptor, 1, static_cast<int>(timeout.count()));
   if (const auto pause = std::chrono::steady_clock::now() - end_time; pause >= kMinStallDuration)
     unanswered_duration_ += pause;
-  if ((descriptor.revents & ~POLLOUT) != 0)
-    check_status(mosquitto_loop_read(handle, /*max_packets=*/1));
-  check_status(mosquitto_loop_write(handle, /*max_packets=*/1));
+  int status = MOSQ_ERR_SUCCESS;
+  if ((descriptor.revents & ~POLLOUT) != 0) status = mosquitto_loop_read(handle, /*max_packets=*/1);
+  if (status == MOSQ_ERR_SUCCESS) status = mosquitto_loop_write(handle, /*max_packets=*/1);
   // The library's ping would wait behind the publication, and its timeout would end the connection.
   if (publication_count_ == 0) transfer_deadline_ = {};
-  if (std::chrono::steady_clock::now() >= transfer_deadline_)
-    check_status(mosquitto_loop_misc(handle));
+  if (status == MOSQ_ERR_SUCCESS && std::chrono::steady_clock::now() >= transfer_deadline_)
+    status = mosquitto_loop_misc(handle);
+  return status;
 }
 
 void MqttClient::set_callbacks() {

@@ -113,8 +113,8 @@ class MqttClient {
   template <typename Function>
   PacketId send_request(Function send_packet, bool is_optional = false,
                         std::size_t publication_size = 0);
-  /// Waits for at most `timeout`, and then reads and writes what it can.
-  void poll_connection(std::chrono::milliseconds timeout);
+  /// Waits for at most `timeout`, and then reads and writes what it can. Returns a status.
+  [[nodiscard]] int poll_connection(std::chrono::milliseconds timeout);
   void set_callbacks();
   /// Also detects the end of a stall.
   void record_packet();

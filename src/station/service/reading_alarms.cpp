@@ -1,6 +1,6 @@
 #include "station/service/reading_alarms.h"
 
-#include "station/service/controller_alarms.h"
+#include "station/service/device_list.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -67,37 +67,40 @@ std::size_t count_refill_backlog(const ControllerTable& table) {
   return count;
 }
 
-std::optional<std::string> check_lost_readings(const ReadingLosses& losses) {
+std::optional<std::string> check_lost_readings(const ReadingLosses& losses,
+                                               const SiteIndex& sites) {
   std::vector<std::string> parts;
   if (const auto& ids = losses.ids_with_recent_loss; !ids.empty()) {
     parts.push_back(fmt::format("lacks {} messages that {} controller(s) no longer hold ({})",
-                                losses.recently_lost_count, ids.size(), format_id_list(ids)));
+                                losses.recently_lost_count, ids.size(),
+                                format_device_list(ids, sites)));
   }
   if (const auto& ids = losses.ids_with_uncounted_loss; !ids.empty()) {
     parts.push_back(fmt::format("may lack an unknown number of messages of {} controller(s) ({})",
-                                ids.size(), format_id_list(ids)));
+                                ids.size(), format_device_list(ids, sites)));
   }
   if (parts.empty()) return std::nullopt;
   return fmt::format("the database {}; see /api/v1/gaps", fmt::join(parts, ", and "));
 }
 
-std::optional<std::string> check_unverified_gaps(const ReadingLosses& losses) {
+std::optional<std::string> check_unverified_gaps(const ReadingLosses& losses,
+                                                 const SiteIndex& sites) {
   const std::vector<NodeId>& ids = losses.ids_with_unverified_gap;
   if (ids.empty()) return std::nullopt;
   return fmt::format(
       "it is unknown whether {} controller(s) have sent readings that a lost disk or a revoked "
       "pump had ({}); see /api/v1/gaps",
-      ids.size(), format_id_list(ids));
+      ids.size(), format_device_list(ids, sites));
 }
 
-std::optional<std::string> check_refill(const ControllerTable& table) {
+std::optional<std::string> check_refill(const ControllerTable& table, const SiteIndex& sites) {
   std::vector<NodeId> ids;
   for (const auto& [id, entry] : table.entries) {
     if (get_refill_count(entry) > 0) ids.push_back(id);
   }
   if (ids.empty()) return std::nullopt;
   return fmt::format("{} messages remain to be refilled from {} controller(s) ({})",
-                     count_refill_backlog(table), ids.size(), format_id_list(ids));
+                     count_refill_backlog(table), ids.size(), format_device_list(ids, sites));
 }
 
 }  // namespace fieldmesh::station

@@ -24,8 +24,9 @@ Json encode_gaps(const Database& database, const SiteIndex& sites);
 /// Returns the messages that controllers have yet to refill.
 std::size_t count_refill_backlog(const ControllerTable& table);
 
-std::optional<std::string> check_lost_readings(const ReadingLosses& losses);
-std::optional<std::string> check_unverified_gaps(const ReadingLosses& losses);
-std::optional<std::string> check_refill(const ControllerTable& table);
+std::optional<std::string> check_lost_readings(const ReadingLosses& losses, const SiteIndex& sites);
+std::optional<std::string> check_unverified_gaps(const ReadingLosses& losses,
+                                                 const SiteIndex& sites);
+std::optional<std::string> check_refill(const ControllerTable& table, const SiteIndex& sites);
 
 }  // namespace fieldmesh::station
