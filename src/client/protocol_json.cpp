@@ -166,6 +166,11 @@ Json encode_time(PumpTime time) {
   return time == PumpTime{} ? Json() : Json(to_unix_time(time).count());
 }
 
+Json encode_sent_error(const InboxMessage& message) {
+  if (message.sent_at == PumpTime{} || message.sent_error.count() == 0) return nullptr;
+  return Duration{message.sent_error}.count();
+}
+
 void to_json(Json& json, const InboxItem& item) {
   json = {{"cursor", item.message.cursor},
           {"source", item.message.source},
@@ -173,6 +178,7 @@ void to_json(Json& json, const InboxItem& item) {
           {"kind", kKindNames.at(to_underlying(item.message.kind))},
           {"payload", encode_hex(item.message.payload)},
           {"sent_us", encode_time(item.message.sent_at)},
+          {"sent_error_us", encode_sent_error(item.message)},
           {"time_us", to_microseconds(item.time)}};
   if (item.skipped_count > 0) json["skipped_count"] = item.skipped_count;
 }
@@ -187,6 +193,10 @@ void from_json(const Json& json, InboxItem& item) {
                   .payload = Payload(payload)};
   if (const Json sent_us = json.value("sent_us", Json()); !sent_us.is_null()) {
     item.message.sent_at = to_pump_time(Duration{sent_us.get<std::int64_t>()});
+  }
+  if (const Json error_us = json.value("sent_error_us", Json()); !error_us.is_null()) {
+    item.message.sent_error = std::chrono::ceil<decltype(InboxMessage::sent_error)>(
+        Duration{error_us.get<std::int64_t>()});
   }
   item.time = parse_time(json);
   item.skipped_count = json.value("skipped_count", std::uint64_t{0});

@@ -19,6 +19,8 @@ std::string format_boot_id(BootId id);
 inline std::int64_t to_microseconds(Timestamp time) { return time.time_since_epoch().count(); }
 /// Returns microseconds, or null if `time` is unknown.
 Json encode_time(PumpTime time);
+/// In microseconds, or null if it or the send time is unknown.
+Json encode_sent_error(const InboxMessage& message);
 
 std::string_view get_state_name(MessageState state);
 MessageState parse_message_state(const Json& name);

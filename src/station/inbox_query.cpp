@@ -13,7 +13,8 @@ constexpr InboxCursor kCursorLimit{INT64_MAX};
 constexpr std::size_t kMaxScanCount = 1024;
 
 constexpr const char* kSelectMessages =
-    "SELECT cursor, source, stream, sequence, kind, payload, received_at_ms, sent_at_ms FROM inbox";
+    "SELECT cursor, source, stream, sequence, kind, payload, received_at_ms, sent_at_ms, error_ms "
+    "FROM inbox LEFT JOIN send_time_errors USING (cursor)";
 
 StoredMessage read_message(const Query& row) {
   return {.message = {.cursor = row.get_integer<InboxCursor>(0),
@@ -21,7 +22,9 @@ StoredMessage read_message(const Query& row) {
                       .id = {row.get_integer<StreamId>(2), row.get_integer<SequenceNumber>(3)},
                       .kind = row.get_integer<MessageKind>(4),
                       .payload = Payload(row.get_blob(5, kMaxPayloadBytes)),
-                      .sent_at = to_pump_time(row.get_time(7).time_since_epoch())},
+                      .sent_at = to_pump_time(row.get_time(7).time_since_epoch()),
+                      .sent_error =
+                          decltype(InboxMessage::sent_error){row.get_integer<std::uint32_t>(8)}},
           .received_at = row.get_time(6)};
 }
 

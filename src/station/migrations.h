@@ -145,7 +145,62 @@ inline constexpr const char* kMigrationToVersion5 = R"sql(
 CREATE TABLE move_history (table_version INTEGER NOT NULL, moved_ids BLOB NOT NULL) STRICT;
 )sql";
 
+/// The statements of make_range_migration() follow it.
 inline constexpr const char* kMigrationToVersion6 = R"sql(
+-- One row for each ReadingRange. A time of 0 is unknown. `gaps` remains as history.
+CREATE TABLE ranges (
+  source         INTEGER NOT NULL,
+  stream         INTEGER NOT NULL,
+  first_sequence INTEGER NOT NULL,
+  end_sequence   INTEGER NOT NULL,
+  state          INTEGER NOT NULL,
+  holder         INTEGER NOT NULL,
+  first_sent_ms  INTEGER NOT NULL,
+  last_sent_ms   INTEGER NOT NULL,
+  detected_at_ms INTEGER NOT NULL,
+  PRIMARY KEY (source, stream, first_sequence)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX ranges_by_end ON ranges (source, end_sequence);
+CREATE INDEX ranges_by_time ON ranges (detected_at_ms);
+CREATE INDEX pending_ranges ON ranges (source) WHERE state = 2;
+CREATE INDEX gaps_by_time ON gaps (detected_at_ms);
+
+-- Pruning may have deleted the messages of a stream series before `end_sequence`.
+CREATE TABLE pruned_series (
+  source       INTEGER NOT NULL,
+  series       INTEGER NOT NULL,
+  end_sequence INTEGER NOT NULL,
+  last_sent_ms INTEGER NOT NULL,
+  PRIMARY KEY (source, series)
+) STRICT, WITHOUT ROWID;
+
+-- One row, for metrics: the messages that were ever lost, and those that no longer are.
+CREATE TABLE loss_totals (lost_count INTEGER NOT NULL, recovered_count INTEGER NOT NULL) STRICT;
+INSERT INTO loss_totals
+  SELECT (SELECT total(message_count) FROM gaps) + total(message_count), total(message_count)
+  FROM recovered_messages;
+
+-- The error bound of a message's send time, if it is known.
+CREATE TABLE send_time_errors (cursor INTEGER PRIMARY KEY, error_ms INTEGER NOT NULL) STRICT;
+
+-- At most one row: the last DiskLoss.
+CREATE TABLE disk_loss (
+  started_at_ms    INTEGER NOT NULL,
+  updated_at_ms    INTEGER NOT NULL,
+  last_kept_cursor INTEGER NOT NULL,
+  last_kept_at_ms  INTEGER,
+  is_empty         INTEGER NOT NULL
+) STRICT;
+
+-- One row for each controller that it has affected. The times are those of the recovered messages.
+CREATE TABLE refills (
+  source            INTEGER PRIMARY KEY,
+  has_lost_messages INTEGER NOT NULL DEFAULT 0,
+  recovered_count   INTEGER NOT NULL DEFAULT 0,
+  first_sent_ms     INTEGER NOT NULL DEFAULT 0,
+  last_sent_ms      INTEGER NOT NULL DEFAULT 0,
+  is_valve_closed   INTEGER NOT NULL DEFAULT 0
+) STRICT;
 )sql";
 
 /// The script at index N migrates version N to version N + 1.

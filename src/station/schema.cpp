@@ -2,6 +2,7 @@
 
 #include "host/file.h"
 #include "station/database_files.h"
+#include "station/range_migration.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -15,6 +16,7 @@ void migrate_schema(Database& database, int version) {
   if (version == kSchemaVersion) return;
   std::string sql;
   for (const char* script : std::span(kMigrations).subspan(version)) sql += script;
+  if (version > 0 && version < 6) sql += make_range_migration(database, version);
   database.commit_or_defer_script(fmt::format("{} PRAGMA user_version = {}", sql, kSchemaVersion));
 }
 

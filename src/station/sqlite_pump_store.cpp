@@ -5,7 +5,9 @@
 #include "pump/valve_status.h"
 #include "station/clock_runs.h"
 #include "station/database_files.h"
+#include "station/inbox_pruning.h"
 #include "station/inbox_query.h"
+#include "station/range_table.h"
 #include "station/reading_cursor.h"
 #include "station/schema.h"
 #include "station/valve_changes.h"
@@ -84,6 +86,8 @@ void write_gap(Database& database, const MessageGap& gap, WallTime now) {
   if (!gap.is_recovery) {
     database.execute_statement("INSERT INTO gaps VALUES (?, ?, ?, ?, ?)", gap.source,
                                gap.next.stream, gap.next.sequence, gap.message_count, now);
+    database.execute_statement("UPDATE loss_totals SET lost_count = lost_count + ?",
+                               gap.message_count);
     return;
   }
   // A row with the count 0 stands for an unknown count.
@@ -91,6 +95,7 @@ void write_gap(Database& database, const MessageGap& gap, WallTime now) {
       "SELECT coalesce(max(rowid), 0) FROM gaps WHERE source = ? AND message_count > 0",
       gap.source);
   if (row_id == 0) return;
+  database.execute_statement("UPDATE loss_totals SET recovered_count = recovered_count + 1");
   database.execute_statement("DELETE FROM gaps WHERE rowid = ? AND message_count = 1", row_id);
   database.execute_statement("UPDATE gaps SET message_count = message_count - 1 WHERE rowid = ?",
                              row_id);
@@ -130,6 +135,8 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
       if (is_cursor_range_due_ && !has_cursor_range_)
         insert_cursor_range(database_, last_shared_cursor_, last_cursor_, clock_.get_wall_time());
       if (!batch.messages.empty()) insert_messages(batch.messages);
+      disk_loss_log_.write_batch(database_, batch, clock_.get_wall_time());
+      write_ranges(database_, batch.ranges);
       for (const auto& [id, bytes] : batch.controllers) {
         database_.execute_statement("REPLACE INTO controllers VALUES (?, ?)", id, bytes);
       }
@@ -170,6 +177,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
     return false;
   }
   has_failed_ = false;
+  disk_loss_log_.handle_commit();
   has_cursor_range_ = is_cursor_range_due_;
   has_command_change_ |= !batch.commands.empty();
   for (const ControllerRow& row : batch.controllers)
@@ -276,7 +284,10 @@ void SqlitePumpStore::insert_messages(const std::vector<InboxMessage>& messages)
     database_.execute_statement("INSERT INTO inbox VALUES (?, ?, ?, ?, ?, ?, ?, nullif(?, 0))",
                                 message.cursor, message.source, message.id.stream,
                                 message.id.sequence, message.kind, now, message.payload,
-                                to_wall_time(message.sent_at).value_or(WallTime{}));
+                                to_column_time(message.sent_at));
+    if (message.sent_error.count() == 0) continue;
+    database_.execute_statement("REPLACE INTO send_time_errors VALUES (?, ?)", message.cursor,
+                                message.sent_error.count());
   }
 }
 
@@ -341,6 +352,10 @@ MoveHistory SqlitePumpStore::load_move_history() const {
 
 std::vector<Command> SqlitePumpStore::load_queued_commands() const {
   return select_commands(database_, "WHERE state = ? ORDER BY position", MessageState::kQueued);
+}
+
+std::vector<ReadingRange> SqlitePumpStore::load_ranges(NodeId source) const {
+  return station::load_ranges(database_, source);
 }
 
 std::optional<ControllerRow> SqlitePumpStore::find_controller(NodeId id) const {
@@ -425,28 +440,7 @@ Result<std::size_t> SqlitePumpStore::prune_inbox(InboxCursor last, std::uint32_t
   try {
     // On a full disk, the migration of an older schema needs the pages that this frees.
     database_.run_before_deferred_script([&] {
-      database_.execute_statement(
-          "UPDATE inbox_pruning SET last_pruned_cursor = min(?1, last_pruned_cursor + ?2) "
-          "WHERE last_pruned_cursor < ?1",
-          std::min(last, last_cursor_), max_count);
-      std::map<NodeId, InboxCursor> last_cursors;
-      for (Query row = database_.start_query(
-               "SELECT source, cursor FROM inbox WHERE kind != ? AND "
-               "cursor <= (SELECT last_pruned_cursor FROM inbox_pruning) ORDER BY cursor",
-               MessageKind::kValve);
-           row.fetch_row();) {
-        last_cursors[row.get_integer<NodeId>(0)] = row.get_integer<InboxCursor>(1);
-      }
-      deleted_count = database_.execute_statement(
-          "DELETE FROM inbox WHERE cursor <= (SELECT last_pruned_cursor FROM inbox_pruning)");
-      // The migration to version 3 derives `pruned_sources` from `inbox_pruning`.
-      if (database_.query_integer<int>("PRAGMA user_version") < 3) last_cursors.clear();
-      // On a full disk, these rows need the pages that the deletion has freed.
-      for (const auto& [source, cursor] : last_cursors)
-        database_.execute_statement("REPLACE INTO pruned_sources VALUES (?, ?)", source, cursor);
-      database_.execute_statement(
-          "DELETE FROM inbox_minutes WHERE first_cursor < (SELECT max(first_cursor) "
-          "FROM inbox_minutes, inbox_pruning WHERE first_cursor <= last_pruned_cursor + 1)");
+      deleted_count = delete_oldest_messages(database_, std::min(last, last_cursor_), max_count);
     });
   } catch (const DatabaseError& error) {
     return make_failure("cannot prune {}", error.what());

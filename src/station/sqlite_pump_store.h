@@ -5,6 +5,7 @@
 #include "host/result.h"
 #include "pump/pump_store.h"
 #include "station/command_mark.h"
+#include "station/disk_loss_log.h"
 #include "station/reading_cursor.h"
 
 namespace fieldmesh::station {
@@ -33,6 +34,7 @@ class SqlitePumpStore final : public PumpStore {
   std::optional<std::uint16_t> load_table_version() const override;
   MoveHistory load_move_history() const override;
   HeardDeviceMap load_heard_devices() const override;
+  std::vector<ReadingRange> load_ranges(NodeId source) const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
   std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const override;
   std::vector<MessageRange> list_closed_ranges(NodeId source) const override;
@@ -64,6 +66,8 @@ class SqlitePumpStore final : public PumpStore {
   void load_unfinished_refills();
   /// An earlier boot began at `cursor`. A loss that only a refill reveals may have preceded it.
   void add_boot_cursor(InboxCursor cursor) { boot_cursors_.insert(cursor); }
+
+  DiskLossLog& get_disk_loss_log() { return disk_loss_log_; }
 
   /// The reason for the latest failure of commit_batch().
   const std::string& get_commit_error() const { return commit_error_; }
@@ -98,6 +102,7 @@ class SqlitePumpStore final : public PumpStore {
   std::uintmax_t reserved_bytes_;
   InboxCursor last_cursor_;
   InboxCursor initial_cursor_ = last_cursor_;
+  DiskLossLog disk_loss_log_{clock_.get_wall_time(), last_cursor_};
   std::set<InboxCursor> boot_cursors_;
   /// Each boot starts at most one range, at this cursor.
   InboxCursor last_shared_cursor_ = initial_cursor_;

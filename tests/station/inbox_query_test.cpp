@@ -76,26 +76,19 @@ struct InboxQueryCostTest : testing::Test, SqliteFixture {
         kMinuteCount, kStartTime);
     database.execute_statement(
         "INSERT INTO inbox_minutes SELECT cursor, received_at_ms FROM inbox");
-    sqlite3_progress_handler(
-        database.get_handle(), 100,
-        [](void* count) {
-          *static_cast<std::size_t*>(count) += 100;
-          return 0;
-        },
-        &instruction_count);
   }
 
   /// Returns the number of SQLite instructions for reading every page of `filter`.
   std::size_t count_paging_instructions(InboxFilter filter) {
-    instruction_count = 0;
+    counter.take_count();
     filter.max_count = 100;
     for (std::vector<StoredMessage> page; !(page = query_inbox(database, filter)).empty();)
       filter.advance_past(page.back().message.cursor);
-    return instruction_count;
+    return counter.take_count();
   }
 
   Database database{path, Database::Access::kReadWrite};
-  std::size_t instruction_count = 0;
+  InstructionCounter counter{database};
 };
 
 TEST_F(InboxQueryCostTest, PagingByTimeCostsAboutAsMuchAsPagingByCursor) {

@@ -19,6 +19,43 @@ inline InboxMessage make_message(std::uint32_t cursor, std::uint32_t source = 7,
           Payload(to_bytes(payload))};
 }
 
+/// The messages of source 7 from `first` to just before `end`, sent at kStartTime plus their
+/// sequence numbers in seconds. Pump 1 is their holder.
+inline ReadingRange make_reading_range(RangeState state, std::uint32_t first, std::uint32_t end,
+                                       StreamId stream = kStream) {
+  const auto get_send_time = [stream](std::uint32_t sequence) {
+    if (stream == kUnknownStream) return PumpTime{};
+    return to_pump_time(kStartTime.time_since_epoch() + std::chrono::seconds{sequence});
+  };
+  return {.source = NodeId{7},
+          .first = {stream, SequenceNumber{first}},
+          .end = SequenceNumber{end},
+          .state = state,
+          .holder = NodeId{1},
+          .first_sent_at = get_send_time(first),
+          .last_sent_at = get_send_time(end - 1),
+          .detected_at = to_pump_time(kStartTime.time_since_epoch())};
+}
+
+/// Counts the instructions that SQLite executes on one connection, which no load changes.
+class InstructionCounter {
+ public:
+  explicit InstructionCounter(const Database& database) {
+    sqlite3_progress_handler(
+        database.get_handle(), 1,
+        [](void* count) {
+          ++*static_cast<std::size_t*>(count);
+          return 0;
+        },
+        &count_);
+  }
+
+  std::size_t take_count() { return std::exchange(count_, 0); }
+
+ private:
+  std::size_t count_ = 0;
+};
+
 struct ManualWallClock final : WallClock {
   WallTime get_wall_time() override { return time; }
 

@@ -24,6 +24,7 @@ void inspect_database(StationContext& station, Health& health) {
   health.interrupted_ids = query_interrupted_ids(database, health.time);
   health.unlisted_ids = query_unlisted_ids(database, *health.sites.index);
   health.losses = load_reading_losses(database, health.time);
+  health.recovery = load_current_recovery(database, directory, health.time);
   health.clock_fault = station.clock.find_fault(database, load_uptime_record(directory.get_root()));
 }
 
@@ -39,6 +40,7 @@ void query_node(StationContext& station, Health& health) {
         "readings are not acknowledged until they can be stored: " + *health.node->storage_error;
   }
   health.controllers = load_controller_table(pump, directory.open_store(), *health.sites.index);
+  if (health.recovery) health.recovery->add_unreported_controllers(*health.controllers);
 }
 
 Message check_pump_revocation(const Health& health) {
@@ -55,6 +57,11 @@ Message check_orders(const Health& health) {
 Message check_quarantine(const Health& health) {
   if (!health.node || !health.node->is_quarantined) return std::nullopt;
   return std::string(client::kQuarantineNotice);
+}
+
+Message check_disk_loss(const Health& health) {
+  if (!health.recovery) return std::nullopt;
+  return describe_recovery(*health.recovery, *health.sites.index);
 }
 
 Message check_neighbors(const Health& health) {
@@ -162,6 +169,7 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
        check_key_suspects(controllers, health.node ? health.node->key_suspect : kNoNode, sites),
        has_table},
       {"identity_cloned", "critical", check_clones(controllers, health.time, sites), has_table},
+      {"disk_lost", "warning", check_disk_loss(health), has_database},
       {"readings_lost", "warning", check_lost_readings(health.losses, sites), has_database},
       {"readings_unverified", "warning", check_unverified_gaps(health.losses, sites), has_database},
       {"refill_in_progress", "warning", check_refill(controllers, sites), has_table},

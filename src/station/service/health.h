@@ -3,6 +3,7 @@
 
 #include "station/service/controller_alarms.h"
 #include "station/service/reading_alarms.h"
+#include "station/service/recovery_notice.h"
 #include "station/service/station_context.h"
 
 namespace fieldmesh::station {
@@ -18,6 +19,7 @@ struct Health {
   std::vector<NodeId> interrupted_ids;
   std::vector<NodeId> unlisted_ids;
   ReadingLosses losses;
+  std::optional<Recovery> recovery;
   std::uintmax_t database_bytes = 0;
   std::uintmax_t write_ahead_log_bytes = 0;
   /// Includes the pages that pruning has freed inside the database.

@@ -6,6 +6,7 @@
 
 #include "host/credential.h"
 #include "station/service/controller_json.h"
+#include "station/service/coverage_json.h"
 #include "station/service/csv_export.h"
 #include "station/service/metrics.h"
 #include "station/service/receive_time.h"
@@ -148,9 +149,25 @@ HttpResponse serve_readings(StationContext& station, const HttpRequest& request)
       {{"readings", std::move(page)}, {"has_more", readings.size() > page_size}});
 }
 
+HttpResponse serve_coverage(StationContext& station, const HttpRequest& request) {
+  return make_json_response(
+      query_coverage(station.directory.open_database(), *station.sites.get_snapshot().index,
+                     unwrap_result(station.directory.read_pump_id()), request.parameters));
+}
+
+HttpResponse serve_recovery(StationContext& station, const HttpRequest& /*request*/) {
+  const Database database = station.directory.open_database();
+  const std::optional<DiskLoss> loss = load_disk_loss(database);
+  if (!loss) return make_json_response({{"recovery", nullptr}});
+  const ControllerSnapshot snapshot(station);
+  Recovery recovery = load_recovery(database, *loss, snapshot.table.pump_id);
+  recovery.add_unreported_controllers(snapshot.table);
+  return make_json_response({{"recovery", encode_recovery(recovery, *snapshot.sites)}});
+}
+
 HttpResponse serve_gaps(StationContext& station, const HttpRequest& /*request*/) {
   return make_json_response(
-      encode_gaps(station.directory.open_database(), *station.sites.get_snapshot().index));
+      query_gaps(station.directory.open_database(), *station.sites.get_snapshot().index));
 }
 
 HttpResponse serve_csv(const ConcurrencyLimit& limit, StationContext& station,
@@ -269,6 +286,8 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
   add_query("/api/v1/readings", HttpLane::kDatabase, serve_readings);
   add_query("/api/v1/readings.csv", HttpLane::kDatabase,
             std::bind_front(serve_csv, ConcurrencyLimit(kMaxExportCount)), /*is_shareable=*/false);
+  add_query("/api/v1/coverage", HttpLane::kDatabase, serve_coverage);
+  add_query("/api/v1/recovery", HttpLane::kNode, serve_without_parameters<serve_recovery>);
   add_query("/api/v1/gaps", HttpLane::kDatabase, serve_without_parameters<serve_gaps>);
   add_command("/api/v1/valves", MessageKind::kValve, /*is_group=*/true);
   add_command("/api/v1/controllers/*/valve", MessageKind::kValve);

@@ -73,7 +73,7 @@ std::string format_metrics(const Health& health) {
   }
   if (health.available_bytes) {
     writer.add_metric("lost_messages_total", "Messages that could not be refilled.",
-                      health.losses.lost_count + health.losses.recovered_count);
+                      health.losses.lost_count);
     writer.add_metric("recovered_messages_total", "Lost messages that have arrived after all.",
                       health.losses.recovered_count);
     writer.add_metric("database_bytes", "Size of the station database.", health.database_bytes);

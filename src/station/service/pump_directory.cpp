@@ -71,10 +71,13 @@ Database PumpDirectory::open_readings() const {
   Database database = open_read_only(get_database_path());
   const int version = database.query_integer<int>("PRAGMA user_version");
   if (version < 1 || version >= kSchemaVersion) return open_database();
-  if (version >= 3) return database;
   // Temporary objects take precedence over those in the file, which stays unchanged.
   database.execute_script(
-      "PRAGMA temp_store = MEMORY; CREATE TEMP TABLE cursor_ranges (after_cursor, cursor_offset);"
+      "PRAGMA temp_store = MEMORY;"
+      "CREATE TEMP TABLE send_time_errors (cursor INTEGER PRIMARY KEY, error_ms)");
+  if (version >= 3) return database;
+  database.execute_script(
+      "CREATE TEMP TABLE cursor_ranges (after_cursor, cursor_offset);"
       "CREATE TEMP TABLE clock_runs (first_cursor);"
       "CREATE TEMP VIEW pruned_sources AS SELECT 0 AS source, last_pruned_cursor AS last_cursor "
       "FROM main.inbox_pruning");

@@ -1,12 +1,10 @@
 #include "station/service/reading_alarms.h"
 
 #include "station/service/device_list.h"
+#include "station/stored_coverage.h"
 
 namespace fieldmesh::station {
 namespace {
-
-/// Long enough for an operator to look for a later backup.
-constexpr std::chrono::days kLossAlarmDuration{7};
 
 std::size_t get_refill_count(const ControllerEntry& entry) {
   return entry.diagnostics && entry.state != ControllerState::kRevoked
@@ -14,51 +12,45 @@ std::size_t get_refill_count(const ControllerEntry& entry) {
              : 0;
 }
 
-}  // namespace
-
-ReadingLosses load_reading_losses(const Database& database, WallTime now) {
-  ReadingLosses losses;
-  if (Query sums = database.start_query("SELECT sum(message_count), (SELECT sum(message_count) "
-                                        "FROM recovered_messages) FROM gaps");
-      sums.fetch_row()) {
-    losses.lost_count = sums.get_integer<std::size_t>(0);
-    losses.recovered_count = sums.get_integer<std::size_t>(1);
-  }
+void add_legacy_gaps(const Database& database, WallTime cutoff, ReadingLosses& losses) {
   for (Query row = database.start_query(
-           "SELECT source, sum(message_count), max(message_count = 0 AND sequence != ?1), "
-           "max(message_count = 0 AND sequence = ?1) FROM gaps WHERE detected_at_ms > ?2 "
-           "GROUP BY source",
-           kUnverifiedGapSequence, now - kLossAlarmDuration);
+           "SELECT source, message_count, sequence FROM gaps WHERE detected_at_ms > ?", cutoff);
        row.fetch_row();) {
     const auto id = row.get_integer<NodeId>(0);
     const auto count = row.get_integer<std::size_t>(1);
     losses.recently_lost_count += count;
-    if (count > 0) losses.ids_with_recent_loss.push_back(id);
-    if (row.get_integer<bool>(2)) losses.ids_with_uncounted_loss.push_back(id);
-    if (row.get_integer<bool>(3)) losses.ids_with_unverified_gap.push_back(id);
+    if (count > 0) {
+      losses.ids_with_loss.insert(id);
+    } else if (row.get_integer<SequenceNumber>(2) == kLegacyUnverifiedSequence) {
+      losses.ids_with_unverified_gap.insert(id);
+    } else {
+      losses.ids_with_uncounted_loss.insert(id);
+    }
   }
-  return losses;
 }
 
-Json encode_gaps(const Database& database, const SiteIndex& sites) {
-  Json gaps = Json::array();
-  Json uncounted_gaps = Json::array();
-  for (Query row = database.start_query("SELECT * FROM gaps ORDER BY rowid"); row.fetch_row();) {
-    const auto controller = row.get_integer<NodeId>(0);
-    Json gap{{"controller", controller},
-             {"site", sites.get_site_name(controller, row.get_time(4))},
-             {"detected_us", client::to_microseconds(row.get_time(4))}};
-    const auto message_count = row.get_integer<std::size_t>(3);
-    if (message_count > 0) {
-      gap["message_count"] = message_count;
-      gap["next_message_id"] = client::format_message_id(
-          {row.get_integer<StreamId>(1), row.get_integer<SequenceNumber>(2)});
-    } else {
-      gap["unverified"] = row.get_integer<SequenceNumber>(2) == kUnverifiedGapSequence;
-    }
-    (message_count > 0 ? gaps : uncounted_gaps).push_back(std::move(gap));
+}  // namespace
+
+ReadingLosses load_reading_losses(const Database& database, WallTime now) {
+  ReadingLosses losses;
+  if (Query totals = database.start_query("SELECT lost_count, recovered_count FROM loss_totals");
+      totals.fetch_row()) {
+    losses.lost_count = totals.get_integer<std::size_t>(0);
+    losses.recovered_count = totals.get_integer<std::size_t>(1);
   }
-  return {{"gaps", std::move(gaps)}, {"uncounted_gaps", std::move(uncounted_gaps)}};
+  const WallTime cutoff = now - kLossAlarmDuration;
+  add_legacy_gaps(database, cutoff, losses);
+  for (const NodeId id : list_alarm_candidates(database, cutoff)) {
+    for (const StoredInterval& interval : load_coverage(database, id)) {
+      if (to_wall_time(interval.detected_at) <= cutoff) continue;
+      if (interval.alarm == CoverageAlarm::kReadingsUnverified)
+        losses.ids_with_unverified_gap.insert(id);
+      if (interval.alarm != CoverageAlarm::kReadingsLost) continue;
+      losses.ids_with_loss.insert(id);
+      losses.recently_lost_count += interval.get_count();
+    }
+  }
+  return losses;
 }
 
 std::size_t count_refill_backlog(const ControllerTable& table) {
@@ -70,14 +62,14 @@ std::size_t count_refill_backlog(const ControllerTable& table) {
 std::optional<std::string> check_lost_readings(const ReadingLosses& losses,
                                                const SiteIndex& sites) {
   std::vector<std::string> parts;
-  if (const auto& ids = losses.ids_with_recent_loss; !ids.empty()) {
+  if (const auto& ids = losses.ids_with_loss; !ids.empty()) {
     parts.push_back(fmt::format("lacks {} messages that {} controller(s) no longer hold ({})",
                                 losses.recently_lost_count, ids.size(),
-                                format_device_list(ids, sites)));
+                                format_device_list({ids.begin(), ids.end()}, sites)));
   }
   if (const auto& ids = losses.ids_with_uncounted_loss; !ids.empty()) {
     parts.push_back(fmt::format("may lack an unknown number of messages of {} controller(s) ({})",
-                                ids.size(), format_device_list(ids, sites)));
+                                ids.size(), format_device_list({ids.begin(), ids.end()}, sites)));
   }
   if (parts.empty()) return std::nullopt;
   return fmt::format("the database {}; see /api/v1/gaps", fmt::join(parts, ", and "));
@@ -85,12 +77,12 @@ std::optional<std::string> check_lost_readings(const ReadingLosses& losses,
 
 std::optional<std::string> check_unverified_gaps(const ReadingLosses& losses,
                                                  const SiteIndex& sites) {
-  const std::vector<NodeId>& ids = losses.ids_with_unverified_gap;
+  const std::set<NodeId>& ids = losses.ids_with_unverified_gap;
   if (ids.empty()) return std::nullopt;
   return fmt::format(
-      "it is unknown whether {} controller(s) have sent readings that a lost disk or a revoked "
-      "pump had ({}); see /api/v1/gaps",
-      ids.size(), format_device_list(ids, sites));
+      "it is unknown whether {} controller(s) have taken readings that no pump has ({}); see "
+      "/api/v1/gaps",
+      ids.size(), format_device_list({ids.begin(), ids.end()}, sites));
 }
 
 std::optional<std::string> check_refill(const ControllerTable& table, const SiteIndex& sites) {

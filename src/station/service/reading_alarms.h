@@ -5,22 +5,24 @@
 
 namespace fieldmesh::station {
 
+/// The `gaps` of earlier versions have this sequence number if they are unverified.
+inline constexpr SequenceNumber kLegacyUnverifiedSequence{UINT32_MAX};
+
 struct ReadingLosses {
-  /// The messages that could not be refilled: ever, and in the last week.
+  /// The messages that were ever lost, and those of them that have arrived after all.
   std::size_t lost_count = 0;
-  std::size_t recently_lost_count = 0;
-  std::vector<NodeId> ids_with_recent_loss;
-  /// The controllers with a gap of unknown size in the last week.
-  std::vector<NodeId> ids_with_uncounted_loss;
-  /// The controllers with an unverified gap in the last week.
-  std::vector<NodeId> ids_with_unverified_gap;
-  /// The messages that have arrived after all, and that `lost_count` no longer includes.
   std::size_t recovered_count = 0;
+  // The rest covers the last kLossAlarmDuration.
+  std::size_t recently_lost_count = 0;
+  std::set<NodeId> ids_with_loss;
+  /// Only earlier versions have recorded a loss without a count.
+  std::set<NodeId> ids_with_uncounted_loss;
+  std::set<NodeId> ids_with_unverified_gap;
 };
 
+/// Its time depends on the ranges of the last kLossAlarmDuration, and not on older ones, except for
+/// those of the controllers that have a gap in that time.
 ReadingLosses load_reading_losses(const Database& database, WallTime now);
-/// Returns every gap, oldest first.
-Json encode_gaps(const Database& database, const SiteIndex& sites);
 /// Returns the messages that controllers have yet to refill.
 std::size_t count_refill_backlog(const ControllerTable& table);
 

@@ -9,23 +9,6 @@ namespace {
 
 constexpr std::uint64_t kMaxPageSize = 10'000;
 
-std::uint64_t parse_integer(std::string_view name, std::string_view text, std::uint64_t min_value,
-                            std::uint64_t max_value) {
-  std::uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc{} || end != text.end() || value < min_value || value > max_value) {
-    throw ServiceError(kBadRequest, "{} must be an integer from {} to {}", name, min_value,
-                       max_value);
-  }
-  return value;
-}
-
-SiteSelection resolve_site(std::string_view text, const SiteIndex& sites) {
-  Result<SiteSelection> site = sites.select_site(text);
-  if (!site) throw ServiceError(kBadRequest, "site: {}", site.error().message);
-  return *std::move(site);
-}
-
 client::CursorTranslation translate_cursor(const Database& database, std::string_view name,
                                            std::uint64_t value) {
   if (const auto result =
@@ -70,6 +53,23 @@ Installation find_installation(const StoredMessage& reading, const SiteIndex& si
 }
 
 }  // namespace
+
+std::uint64_t parse_integer(std::string_view name, std::string_view text, std::uint64_t min_value,
+                            std::uint64_t max_value) {
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc{} || end != text.end() || value < min_value || value > max_value) {
+    throw ServiceError(kBadRequest, "{} must be an integer from {} to {}", name, min_value,
+                       max_value);
+  }
+  return value;
+}
+
+SiteSelection resolve_site(std::string_view text, const SiteIndex& sites) {
+  Result<SiteSelection> site = sites.select_site(text);
+  if (!site) throw ServiceError(kBadRequest, "site: {}", site.error().message);
+  return *std::move(site);
+}
 
 ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites,
                                  const Database& database) {
@@ -170,6 +170,7 @@ Json encode_reading(const StoredMessage& reading, const SiteIndex& sites) {
   return {{"cursor", reading.reading_cursor},
           {"received_us", client::to_microseconds(reading.received_at)},
           {"sent_us", client::encode_time(message.sent_at)},
+          {"sent_error_us", client::encode_sent_error(message)},
           {"site", get_site_name(reading, sites)},
           {"controller", message.source},
           {"message_id", client::format_message_id(message.id)},

@@ -19,6 +19,11 @@ struct ReadingQuery {
 
 using QueryParameters = std::multimap<std::string, std::string>;
 
+/// Both parse the value `text` of a parameter, and throw ServiceError if it is invalid.
+std::uint64_t parse_integer(std::string_view name, std::string_view text, std::uint64_t min_value,
+                            std::uint64_t max_value);
+SiteSelection resolve_site(std::string_view text, const SiteIndex& sites);
+
 /// Throws ServiceError for an unknown, repeated or invalid parameter, and for a cursor that
 /// `database` cannot translate.
 ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites,
