@@ -3,7 +3,7 @@
 
 Both devices are files, as Linux presents an ADC input and a GPIO output. The actuator is on only
 while the daemon keeps confirming that the valve is open, so it turns off when the daemon dies or
-hangs, and when this program starts or stops.
+hangs, and when this program starts or stops. The pump's messages are logged.
 """
 
 import argparse
@@ -24,6 +24,8 @@ PROTOCOL_VERSION = 1
 POLL_INTERVAL_S = 0.5
 REPLY_TIMEOUT_S = 2.0
 RECONNECT_DELAY_S = 1.0
+# Bounds the time between two polls of the valve.
+INBOX_PAGE_SIZE = 256
 # The signals that another process or the terminal sends, and that end or suspend a program.
 STOP_SIGNALS = (
     signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGTSTP, signal.SIGABRT,
@@ -43,17 +45,22 @@ class NodeConnection:
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
         self._lines = connection.makefile("rb")
-        version = self._read_object().get("protocol")
+        greeting = self._read_object()
+        version = greeting.get("protocol")
         if version != PROTOCOL_VERSION:
             raise ConnectionError(f"protocol version is {version}, expected {PROTOCOL_VERSION}")
+        self.boot: str = greeting["boot"]
 
     def call_method(self, method: str, **parameters: object) -> JsonObject:
+        """Returns the result, with the streamed items in `items`."""
         request = {"id": 1, "method": method, **parameters}
         self._connection.sendall(json.dumps(request).encode() + b"\n")
-        reply = self._read_object()
+        items = []
+        while "item" in (reply := self._read_object()):
+            items.append(reply["item"])
         if "error" in reply:
             raise RequestError(reply["error"]["message"])
-        return dict(reply["result"])
+        return dict(reply["result"], items=items)
 
     def _read_object(self) -> JsonObject:
         line = self._lines.readline()
@@ -150,7 +157,27 @@ class Sensor:
             logging.warning("the node refused the reading: %s", error)
 
 
-def serve_node(socket_path: Path, sensor: Sensor, actuator: Actuator) -> None:
+class Inbox:
+    """Reads the pump's messages, because a controller with many unread ones accepts no more."""
+
+    def __init__(self) -> None:
+        # A program that acts on a message stores these durably, so that it acts only once.
+        self._position: JsonObject = {}
+
+    def log_new_messages(self, node: NodeConnection) -> None:
+        try:
+            page = node.call_method("inbox", limit=INBOX_PAGE_SIZE, **self._position)
+        except RequestError as error:
+            logging.warning("cannot read the inbox: %s", error)
+            self._position = {}
+            return
+        for item in page["items"]:
+            if item["kind"] == "application":
+                logging.info("message %s: %r", item["message_id"], bytes.fromhex(item["payload"]))
+        self._position = {"after": page["cursor"], "boot": node.boot}
+
+
+def serve_node(socket_path: Path, sensor: Sensor, actuator: Actuator, inbox: Inbox) -> None:
     """Runs until the connection fails or times out, which raises OSError."""
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(REPLY_TIMEOUT_S)
@@ -158,9 +185,13 @@ def serve_node(socket_path: Path, sensor: Sensor, actuator: Actuator) -> None:
         node = NodeConnection(connection)
         while True:
             valve = node.call_method("valve_state")
+            next_poll_time = time.monotonic() + min(
+                POLL_INTERVAL_S, valve["remaining_s"] or POLL_INTERVAL_S
+            )
             actuator.set_position(is_open=valve["open"])
             sensor.send_due_reading(node)
-            time.sleep(min(POLL_INTERVAL_S, valve["remaining_s"] or POLL_INTERVAL_S))
+            inbox.log_new_messages(node)
+            time.sleep(max(0, next_poll_time - time.monotonic()))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -200,9 +231,10 @@ def main() -> None:
     sensor = Sensor(
         arguments.sensor, arguments.battery, arguments.interval, is_binary=arguments.binary
     )
+    inbox = Inbox()
     while True:
         try:
-            serve_node(arguments.socket, sensor, actuator)
+            serve_node(arguments.socket, sensor, actuator, inbox)
         except OSError as error:
             logging.warning("%s: %s", arguments.socket, error)
         except RequestError as error:

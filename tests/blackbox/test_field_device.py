@@ -120,3 +120,10 @@ def test_binary_reading_arrives_unchanged(local_mesh, device, contents, options)
     client = local_mesh.connect_client(PUMP)
     wait_until(lambda: set(client.read_inbox()) - {b"moisture 31%"})
     assert client.read_inbox()[-1] == contents
+
+
+def test_messages_do_not_fill_the_inbox(local_mesh, run_on_node, device):
+    pump = local_mesh.connect_client(PUMP)
+    message_ids = [pump.send_message(b"x" * 200, RELAY) for _ in range(200)]
+    assert pump.await_message(message_ids[-1], RELAY) == "acknowledged"
+    open_valve(run_on_node, device, "20m")
