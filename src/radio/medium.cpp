@@ -18,21 +18,6 @@ static_assert(FrameBuffer::capacity() + kChecksumBytes == kMaxAirFrameBytes);
 
 }  // namespace
 
-std::optional<std::string_view> find_request_error(const TransmitRequest& request) {
-  if (request.frames.empty()) return "frames is empty";
-  if (std::ranges::any_of(request.frames, &FrameBuffer::empty)) return "a frame has 0 bytes";
-  if (request.destination == kNoNode && request.channel == kControlChannel &&
-      request.frames.size() > 1) {
-    return "a broadcast on channel 0 has more than 1 frame";
-  }
-  if (request.channel >= kChannelCount) return "channel is not in [0, 15]";
-  if (request.start && request.start->interval <= 0us) return "start.interval is not positive";
-  if (request.strobe_duration < 0us || request.strobe_duration > kMaxStrobeDuration) {
-    return "strobe_duration is not in [0 s, 16 s]";
-  }
-  return std::nullopt;
-}
-
 void check_request(const TransmitRequest& request, bool has_outstanding_request) {
   const std::optional<std::string_view> error =
       has_outstanding_request ? "another request is outstanding" : find_request_error(request);

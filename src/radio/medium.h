@@ -10,6 +10,7 @@
 #include "radio/link_table.h"
 #include "radio/local_clock.h"
 #include "radio/observation.h"
+#include "radio/remote/request_check.h"
 #include "radio/signal.h"
 
 namespace fieldmesh::radio {
@@ -21,13 +22,8 @@ struct MediumOptions {
   std::uint64_t seed = 0;
 };
 
-/// A broadcast strobe counts down in 24 bits of microseconds.
-inline constexpr Duration kMaxStrobeDuration = 16s;
-
-/// Returns the reason why a radio refuses `request`, if any. The type of its frames already limits
-/// them to kMaxAirFrameBytes.
-std::optional<std::string_view> find_request_error(const TransmitRequest& request);
-/// Throws std::invalid_argument with that reason, or if `has_outstanding_request` is true.
+/// Throws std::invalid_argument with the reason of find_request_error(), or if
+/// `has_outstanding_request` is true.
 void check_request(const TransmitRequest& request, bool has_outstanding_request);
 
 /// Called only from Medium::advance_to(), with Medium::get_time() at the time of the event. A

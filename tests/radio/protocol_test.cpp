@@ -1,4 +1,4 @@
-#include "radio/udp/protocol.h"
+#include "radio/remote/protocol.h"
 
 #include <gmock/gmock.h>
 

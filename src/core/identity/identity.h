@@ -22,4 +22,11 @@ struct Identity {
   bool is_pump() const { return certificate.role == Role::kPump; }
 };
 
+inline constexpr std::size_t kMaxIdentityBytes = 197;
+
+/// The payload of an identity file; see docs/credentials.md.
+ByteBuffer<kMaxIdentityBytes> encode_identity(const Identity& identity);
+/// Checks the size and the version, but neither the certificate's signature nor the private key.
+[[nodiscard]] std::optional<Identity> decode_identity(ByteView payload);
+
 }  // namespace fieldmesh

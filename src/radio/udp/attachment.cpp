@@ -1,5 +1,7 @@
 #include "radio/udp/attachment.h"
 
+#include "radio/random_id.h"
+
 namespace fieldmesh::radio {
 namespace {
 

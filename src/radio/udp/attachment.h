@@ -1,7 +1,7 @@
 #pragma once
 
 #include "radio/medium.h"
-#include "radio/udp/protocol.h"
+#include "radio/remote/protocol.h"
 
 namespace fieldmesh::radio {
 

@@ -4,7 +4,7 @@
 #include <asio/steady_timer.hpp>
 #include <memory>
 
-#include "radio/udp/protocol.h"
+#include "radio/remote/protocol.h"
 
 namespace fieldmesh::radio {
 

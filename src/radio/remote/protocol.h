@@ -1,4 +1,6 @@
-// The datagrams between a node process and the medium. docs/medium.md has the byte layouts.
+// The datagrams between a node and a radio that runs medium access elsewhere, such as the medium.
+// docs/medium.md has the byte layouts. The firmware also compiles this directory, so it uses no
+// heap, exceptions or I/O.
 //
 // Each datagram restates all of its sender's unconfirmed state, so a later one replaces a lost one.
 #pragma once
@@ -67,8 +69,5 @@ Datagram encode_message(const MediumMessage& message);
 /// such as a frame of more than kMaxAirFrameBytes.
 [[nodiscard]] std::optional<NodeMessage> parse_node_message(ByteView datagram);
 [[nodiscard]] std::optional<MediumMessage> parse_medium_message(ByteView datagram);
-
-/// Returns a nonzero session or attachment id from the system's entropy.
-std::uint64_t generate_id();
 
 }  // namespace fieldmesh::radio

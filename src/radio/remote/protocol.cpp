@@ -1,9 +1,7 @@
-#include "radio/udp/protocol.h"
-
-#include <random>
+#include "radio/remote/protocol.h"
 
 #include "core/wire/codec.h"
-#include "radio/medium.h"
+#include "radio/remote/request_check.h"
 
 namespace fieldmesh::radio {
 namespace {
@@ -174,11 +172,6 @@ std::optional<NodeMessage> parse_node_message(ByteView datagram) {
 
 std::optional<MediumMessage> parse_medium_message(ByteView datagram) {
   return parse_datagram<MediumMessage>(kMediumHeader, datagram);
-}
-
-std::uint64_t generate_id() {
-  std::random_device entropy;
-  return std::uniform_int_distribution<std::uint64_t>(1)(entropy);
 }
 
 }  // namespace fieldmesh::radio

@@ -1,0 +1,61 @@
+#include "core/identity/identity.h"
+
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+namespace {
+
+/// Version 2 starts with this byte and the token anchor. Version 1 has neither: it starts with the
+/// certificate, whose first byte is 1.
+constexpr std::uint8_t kIdentityVersion = 2;
+constexpr std::size_t kCommonFieldBytes =
+    kCertificateBytes + sizeof(PrivateKey) + sizeof(RootPublicKey) + sizeof(SymmetricKey) + 3;
+constexpr std::size_t kIdentityBytes = 1 + sizeof(OrderToken::Value) + kCommonFieldBytes;
+/// Version 3 has Identity::revoked_count_at_issue before the anchor. It is used unless that is 0.
+constexpr std::uint8_t kCountingIdentityVersion = 3;
+constexpr std::size_t kCountingIdentityBytes = kIdentityBytes + 2;
+static_assert(kCountingIdentityBytes == kMaxIdentityBytes);
+
+}  // namespace
+
+ByteBuffer<kMaxIdentityBytes> encode_identity(const Identity& identity) {
+  ByteBuffer<kMaxIdentityBytes> payload;
+  if (identity.token_anchor && identity.revoked_count_at_issue != 0) {
+    Writer(payload)
+        .write_u8(kCountingIdentityVersion)
+        .write_u16(identity.revoked_count_at_issue)
+        .write_bytes(identity.token_anchor->value);
+  } else if (identity.token_anchor) {
+    Writer(payload).write_u8(kIdentityVersion).write_bytes(identity.token_anchor->value);
+  }
+  Writer(payload)
+      .write_bytes(encode_certificate(identity.certificate))
+      .write_bytes(identity.private_key)
+      .write_bytes(identity.root_key)
+      .write_bytes(identity.initial_epoch_key)
+      .write_node_id(identity.pump_id);
+  return payload;
+}
+
+std::optional<Identity> decode_identity(ByteView payload) {
+  Reader reader(payload);
+  std::optional<OrderToken> token_anchor;
+  const bool has_count =
+      payload.size() == kCountingIdentityBytes && reader.read_u8() == kCountingIdentityVersion;
+  const std::uint16_t revoked_count = has_count ? reader.read_u16() : 0;
+  if (has_count || (payload.size() == kIdentityBytes && reader.read_u8() == kIdentityVersion)) {
+    token_anchor = OrderToken{.value = reader.read_array<OrderToken::Value>()};
+  }
+  const bool has_expected_size = reader.get_remaining_size() == kCommonFieldBytes;
+  const auto certificate = parse_certificate(reader.read_view(kCertificateBytes));
+  if (!certificate || !has_expected_size) return std::nullopt;
+  return Identity{.certificate = *certificate,
+                    .private_key = reader.read_array<PrivateKey>(),
+                    .root_key = reader.read_array<RootPublicKey>(),
+                    .initial_epoch_key = reader.read_array<SymmetricKey>(),
+                    .pump_id = reader.read_node_id(),
+                    .token_anchor = token_anchor,
+                    .revoked_count_at_issue = revoked_count};
+}
+
+}  // namespace fieldmesh
