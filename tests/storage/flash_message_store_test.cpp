@@ -10,7 +10,7 @@ namespace {
 
 static_assert(sizeof(FlashMessageStore) <= 1072 + sizeof(PumpHistory) + sizeof(RevokedPumpIds) +
                                                kRequestTagCount * sizeof(RequestTag) +
-                                               sizeof(void*));
+                                               2 * sizeof(InboxLog::ReadHint) + sizeof(void*));
 
 /// A flash image and the model of its contents.
 struct Image {

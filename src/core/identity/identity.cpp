@@ -50,12 +50,12 @@ std::optional<Identity> decode_identity(ByteView payload) {
   const auto certificate = parse_certificate(reader.read_view(kCertificateBytes));
   if (!certificate || !has_expected_size) return std::nullopt;
   return Identity{.certificate = *certificate,
-                    .private_key = reader.read_array<PrivateKey>(),
-                    .root_key = reader.read_array<RootPublicKey>(),
-                    .initial_epoch_key = reader.read_array<SymmetricKey>(),
-                    .pump_id = reader.read_node_id(),
-                    .token_anchor = token_anchor,
-                    .revoked_count_at_issue = revoked_count};
+                  .private_key = reader.read_array<PrivateKey>(),
+                  .root_key = reader.read_array<RootPublicKey>(),
+                  .initial_epoch_key = reader.read_array<SymmetricKey>(),
+                  .pump_id = reader.read_node_id(),
+                  .token_anchor = token_anchor,
+                  .revoked_count_at_issue = revoked_count};
 }
 
 }  // namespace fieldmesh

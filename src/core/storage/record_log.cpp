@@ -72,16 +72,32 @@ std::optional<std::uint32_t> find_marker_distance(const Word& word, std::size_t 
   return distance;
 }
 
-/// Returns the record at `address` if it was written for `logical_address`.
-std::optional<Record> load_record(Flash& flash, std::size_t address, std::size_t logical_address) {
+struct RecordHeader {
+  std::uint8_t type_byte = 0;
+  std::uint8_t payload_bytes = 0;
+};
+
+/// Returns nullopt unless the bytes at `address` can start a record that ends in their page.
+std::optional<RecordHeader> load_record_header(Flash& flash, std::size_t address) {
   Bytes<kRecordHeaderBytes> header;
   flash.read_bytes(address, header);
   const auto [type, size] = header;
   if (!is_type_byte(type) || size > kMaxRecordPayloadBytes) return std::nullopt;
+  const std::size_t marker_bytes = type >= kHasCommitMarker ? kCommitMarkerBytes : 0;
+  if (address % kFlashPageBytes + get_record_bytes(size) + marker_bytes > kFlashPageBytes) {
+    return std::nullopt;
+  }
+  return RecordHeader{type, size};
+}
+
+/// Returns the record at `address` if it was written for `logical_address`.
+std::optional<Record> load_record(Flash& flash, std::size_t address, std::size_t logical_address) {
+  const std::optional<RecordHeader> header = load_record_header(flash, address);
+  if (!header) return std::nullopt;
+  const auto [type, size] = *header;
   Record record{.type = static_cast<RecordType>(type % kHasCommitMarker),
                 .has_commit_marker = type >= kHasCommitMarker};
   record.payload.resize(size);
-  if (address % kFlashPageBytes + record.get_end() > kFlashPageBytes) return std::nullopt;
   flash.read_bytes(address + kRecordHeaderBytes, record.payload);
   Word checksum;
   flash.read_bytes(address + get_record_bytes(size) - checksum.size(), checksum);
@@ -115,17 +131,30 @@ bool is_blank_page(Flash& flash, std::size_t page_index) {
   return first_word == last_word && (first_word == kErasedWord || first_word == kWipedWord);
 }
 
+/// Returns the only address for which the bytes at `address` would be an intact record.
+std::optional<std::size_t> solve_logical_address(Flash& flash, std::size_t address) {
+  const std::optional<RecordHeader> header = load_record_header(flash, address);
+  if (!header) return std::nullopt;
+  Bytes<get_record_bytes(kMaxRecordPayloadBytes)> buffer;
+  const auto bytes = MutableByteView(buffer).first(get_record_bytes(header->payload_bytes));
+  flash.read_bytes(address, bytes);
+  const Word logical_address =
+      solve_crc32_prefix(bytes.first(kRecordHeaderBytes + header->payload_bytes),
+                         Reader(bytes.last(sizeof(Word))).read_u32());
+  wipe_bytes(bytes);
+  return Reader(logical_address).read_u32();
+}
+
 /// Returns the first of `logical_pages` for which a record before `end_offset` was written.
 std::optional<std::size_t> match_logical_page(Flash& flash, std::size_t page_index,
                                               std::size_t end_offset, FlashRegion logical_pages) {
   for (std::size_t offset = 0; offset < end_offset; offset += kFlashWordBytes) {
-    const std::size_t address = page_index * kFlashPageBytes + offset;
-    Bytes<1> type;
-    flash.read_bytes(address, type);
-    if (!is_type_byte(type[0])) continue;
-    for (std::size_t index = 0; index < logical_pages.page_count; ++index) {
-      const std::size_t logical_page = logical_pages.first_page + index;
-      if (load_record(flash, address, logical_page * kFlashPageBytes + offset)) return logical_page;
+    const auto address = solve_logical_address(flash, page_index * kFlashPageBytes + offset);
+    if (!address || *address % kFlashPageBytes != offset) continue;
+    const std::size_t logical_page = *address / kFlashPageBytes;
+    if (logical_page >= logical_pages.first_page &&
+        logical_page < logical_pages.first_page + logical_pages.page_count) {
+      return logical_page;
     }
   }
   return std::nullopt;

@@ -180,14 +180,34 @@ std::optional<InboxMessage> find_message(const RecordLog& log, LogPosition posit
   return scan_messages(log, position, after);
 }
 
-std::optional<InboxMessage> find_message_after(const RecordLog& log, InboxCursor cursor) {
-  // Readers are usually near the end, so the search for the page to scan starts there.
+/// Returns the start of the page that has the first message after `cursor`, or of an earlier one.
+LogPosition find_page_to_scan(const RecordLog& log, InboxCursor cursor) {
+  // Readers are usually near the end, so the search starts there.
   LogPosition page_begin = get_page_begin(get_page(log.get_end()));
   for (; page_begin > log.get_begin(); page_begin -= kFlashPageBytes) {
     const std::optional<InboxMessage> first = find_message(log, page_begin, InboxCursor{0});
     if (first && first->cursor <= cursor) break;
   }
-  return find_message(log, page_begin, cursor);
+  return page_begin;
+}
+
+std::optional<InboxMessage> find_message_after(const RecordLog& log, InboxCursor cursor,
+                                               InboxLog::ReadHint& hint) {
+  if (cursor < hint.first_cursor || cursor > hint.last_cursor) {
+    hint.position = find_page_to_scan(log, cursor);
+  }
+  hint.first_cursor = cursor;
+  while (const auto record = log.find_record(hint.position)) {
+    const std::optional<InboxMessage> message = decode_message(log, *record);
+    if (message && message->cursor > cursor) {
+      hint.position = record->position;
+      hint.last_cursor = message->cursor;
+      return message;
+    }
+    hint.position = record->get_end();
+  }
+  hint.last_cursor = InboxCursor{UINT64_MAX};
+  return std::nullopt;
 }
 
 LogPosition find_last_message_end(const RecordLog& log) {
@@ -358,8 +378,8 @@ bool InboxLog::write_message(NodeId source, MessageId id, MessageKind kind, Byte
 
 std::optional<InboxMessage> InboxLog::read_message_after(InboxCursor cursor) const {
   if (cursor >= checkpoint_.last_cursor) return std::nullopt;
-  return std::min(find_message_after(control_log_, cursor),
-                  find_message_after(application_log_, cursor), is_earlier);
+  return std::min(find_message_after(control_log_, cursor, control_hint_),
+                  find_message_after(application_log_, cursor, application_hint_), is_earlier);
 }
 
 bool InboxLog::has_request_tag(RequestTag tag) const {

@@ -27,6 +27,14 @@ struct InboxCheckpoint {
 /// wipe_failed_appends() has succeeded since the last failure.
 class InboxLog {
  public:
+  /// Where a read after a cursor in [first_cursor, last_cursor] starts its scan of one log. It
+  /// makes reading the whole inbox, as each boot does, linear.
+  struct ReadHint {
+    InboxCursor first_cursor{};
+    InboxCursor last_cursor{};
+    LogPosition position = 0;
+  };
+
   explicit InboxLog(Flash& flash, TagArchive* tag_archive = nullptr);
 
   /// Makes the cursors up to `last_cursor` those of corrupt messages, if they are unused.
@@ -85,6 +93,8 @@ class InboxLog {
   TagArchive* tag_archive_;
   RecordLog control_log_;
   RecordLog application_log_;
+  mutable ReadHint control_hint_;
+  mutable ReadHint application_hint_;
   InboxCursor released_cursor_{};
   InboxCheckpoint checkpoint_;
   RevokedPumpIds revoked_pump_ids_;
