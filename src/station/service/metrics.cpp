@@ -52,7 +52,7 @@ void add_controller_metrics(const ControllerTable& table, WallTime now, MetricWr
   std::size_t silent_count = 0;
   std::size_t low_battery_count = 0;
   for (const auto& [id, entry] : table.entries) {
-    if (entry.state == ControllerState::kRevoked) continue;
+    if (entry.state == ControllerState::kRevoked || entry.is_stored_spare) continue;
     if (now - entry.last_seen_at.value_or(WallTime{}) > kSilenceThreshold) ++silent_count;
     if (entry.battery_percent.value_or(100) < kLowBatteryPercent) ++low_battery_count;
   }
@@ -73,9 +73,9 @@ std::string format_metrics(const Health& health) {
   }
   if (health.available_bytes) {
     writer.add_metric("lost_messages_total", "Messages that could not be refilled.",
-                      health.incidents.lost_count + health.incidents.recovered_count);
+                      health.losses.lost_count);
     writer.add_metric("recovered_messages_total", "Lost messages that have arrived after all.",
-                      health.incidents.recovered_count);
+                      health.losses.recovered_count);
     writer.add_metric("database_bytes", "Size of the station database.", health.database_bytes);
     writer.add_metric("available_bytes", "Space for new readings.", *health.available_bytes);
   }

@@ -10,19 +10,19 @@
 namespace fieldmesh::station {
 
 struct ReadingQuery {
-  /// Its `source` is unused.
+  /// Its `sources` is unused.
   InboxFilter filter{.max_count = 100};
   std::optional<SiteSelection> site;
   /// Set if the client continues after this message, and therefore expects every later one.
   std::optional<InboxCursor> resume_cursor;
-
-  /// Excludes `cursor` and everything before it in the query's order.
-  void advance_past(InboxCursor cursor) {
-    (filter.is_newest_first ? filter.before : filter.after) = cursor;
-  }
 };
 
 using QueryParameters = std::multimap<std::string, std::string>;
+
+/// Both parse the value `text` of a parameter, and throw ServiceError if it is invalid.
+std::uint64_t parse_integer(std::string_view name, std::string_view text, std::uint64_t min_value,
+                            std::uint64_t max_value);
+SiteSelection resolve_site(std::string_view text, const SiteIndex& sites);
 
 /// Throws ServiceError for an unknown, repeated or invalid parameter, and for a cursor that
 /// `database` cannot translate.
