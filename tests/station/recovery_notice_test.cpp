@@ -144,7 +144,7 @@ TEST_F(RecoveryNoticeTest, NamesTheValvesThatThisLossHasClosed) {
     return message;
   };
   commit_batch({.messages = {make_report(1, 7, kStartTime), make_report(2, 8, clock.time)}});
-  EXPECT_THAT(describe_recovery(load_notice(), sites), HasSubstr("it has closed 1 (8 \"Weir\")"));
+  EXPECT_THAT(describe_recovery(load_notice(), sites), HasSubstr("so far 1 (8 \"Weir\")"));
 }
 
 }  // namespace

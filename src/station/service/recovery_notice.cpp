@@ -171,7 +171,7 @@ std::string describe_recovery(const Recovery& recovery, const SiteIndex& sites) 
       loss.is_empty ? "all earlier commands" : "the commands after that copy was made");
   if (const auto ids = list_sites(recovery, std::mem_fn(&SiteRecovery::is_valve_closed));
       !ids.empty()) {
-    text += fmt::format("; it has closed {} ({})", ids.size(), format_device_list(ids, sites));
+    text += fmt::format(": so far {} ({})", ids.size(), format_device_list(ids, sites));
   }
   return fmt::format("{}. Next: {}. See /api/v1/recovery for each site", text,
                      describe_next_step(recovery));
