@@ -10,11 +10,13 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.remote.webelement import WebElement
 
+# Resolves to the loopback address. Unlike that, it is no secure context over plain HTTP.
+LOOPBACK_NAME = "pump.test"
 CHROMIUM_FLAGS = [
     "--headless", "--disable-gpu", "--disable-quic", "--disable-dev-shm-usage", "--no-first-run",
     "--disable-background-networking", "--disable-component-update", "--disable-sync",
-    "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-    "--window-size=1440,960",
+    "--no-proxy-server", "--window-size=1440,960", "--ignore-certificate-errors",
+    f"--host-resolver-rules=MAP {LOOPBACK_NAME} 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
     *(["--no-sandbox"] if os.geteuid() == 0 else []),
 ]
 
@@ -66,6 +68,11 @@ class Browser:
         wait_until(lambda: get_title() == title)
         self.driver.close()
         self.driver.switch_to.window(window)
+
+    def emulate_phone(self, width: int, height: int) -> None:
+        metrics = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": True}
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+        self.driver.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": True})
 
     def get_texts(self, selector: str) -> list[str]:
         """Returns the text of each visible match."""

@@ -119,6 +119,21 @@ def test_retry_after_an_unknown_outcome_opens_once(console, station, button):
     wait_until(lambda: list_actions(station) == ["open", "open"])
 
 
+@pytest.mark.parametrize("button", ["#open-valve", "#open-block"])
+def test_error_ends_once_its_command_is_shown_as_applied(console, station, button):
+    console.driver.execute_script(NETWORK_FAULT_SCRIPT, "held_request")
+    click_command(console, button)
+    wait_for_failure(console, "may or may not have been sent")
+    advance_page_clock(console, 3)
+    station.deliver_readings(b"next poll")
+    console.wait_for_text("#readings", "next poll")
+    assert console.get_texts("#valve-error, #block-failures")
+
+    deliver_held_request(console)
+    console.wait_for_text("#valve-state", "Open until")
+    assert console.get_texts("#valve-error, #block-failures") == []
+
+
 def test_open_on_the_next_day_is_no_retry(console, station):
     console.driver.execute_script(NETWORK_FAULT_SCRIPT, "lost_reply")
     click_command(console, "#open-valve")

@@ -2,6 +2,8 @@
 
 import { loadToken, promptForToken } from "./token.js";
 
+// A relative URL would inherit a login in the page's URL, which fetch() refuses.
+const API_URL = `${location.origin}/api/v1/`;
 const READ_TIMEOUT_MS = 8000;
 const WRITE_TIMEOUT_MS = 25000;
 // A pump sends a close even if it cannot store it.
@@ -34,6 +36,13 @@ export function hasErrorCode(error, code) {
   return error instanceof ApiError && error.code === code;
 }
 
+/** @param {Response} [response] A reply that is not the station's, such as a proxy's. */
+function createUnreachableError(response) {
+  return new ApiError(response && response.status === 401
+    ? { code: "login_required", message: "the proxy needs a login; reload the page" }
+    : { code: "unreachable", message: "the station is unreachable" });
+}
+
 /**
  * `timeoutMs` limits the time without received data, so a large response survives a slow link.
  * @param {string} path
@@ -54,12 +63,12 @@ async function fetchJson(path, options = {}, timeoutMs = READ_TIMEOUT_MS) {
   let response, body;
   try {
     const { signal } = cancellation;
-    response = await fetch(`api/v1/${path}`, { ...options, cache: "no-store", signal });
+    response = await fetch(API_URL + path, { ...options, cache: "no-store", signal });
     body = await new Response(response.body && response.body.pipeThrough(progressMonitor)).json();
   } catch {
-    throw new ApiError({ code: "unreachable", message: "the station is unreachable" });
+    throw createUnreachableError(response);
   }
-  if (!response.ok) throw new ApiError(body.error);
+  if (!response.ok) throw body && body.error ? new ApiError(body.error) : createUnreachableError();
   return body;
 }
 
@@ -82,7 +91,11 @@ export async function postJson(path, parameters) {
   const body = JSON.stringify(parameters);
   let token = loadToken() || (await requestToken(""));
   while (token) {
-    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+    // A proxy may use Authorization for its login, and may change Host.
+    const headers = {
+      "Fieldmesh-Token": token, "Fieldmesh-Origin": location.origin,
+      "Content-Type": "application/json",
+    };
     try {
       return await fetchJson(path, { method: "POST", headers, body }, WRITE_TIMEOUT_MS);
     } catch (error) {
@@ -128,6 +141,30 @@ export async function fetchControllers(signal) {
  */
 export async function fetchValveCommands(controllerId) {
   return (await fetchJson(`controllers/${controllerId}/valve`)).commands;
+}
+
+/**
+ * @param {number} controllerId
+ * @returns {Promise<import("./types").Assignment>}
+ */
+export function fetchAssignment(controllerId) {
+  return fetchJson(`controllers/${controllerId}/assignment`);
+}
+
+/**
+ * @param {number} controllerId
+ * @returns {Promise<import("./types").CoverageInterval[]>} Oldest first.
+ */
+export async function fetchCoverage(controllerId) {
+  /** @type {{controller: number, intervals: import("./types").CoverageInterval[]}[]} */
+  const entries = (await fetchJson(`coverage?site=${controllerId}`)).controllers;
+  return entries.filter(({ controller }) => controller === controllerId)
+    .flatMap(({ intervals }) => intervals);
+}
+
+/** @returns {Promise<import("./types").Recovery | null>} */
+export async function fetchRecovery() {
+  return (await fetchJson("recovery")).recovery;
 }
 
 /**

@@ -3,6 +3,7 @@
 import { getElement } from "../shared/elements.js";
 import { foldBlockName } from "../shared/search.js";
 import { ApiError } from "./api.js";
+import { CommandFailure } from "./command_failure.js";
 import { addClickListener, addSubmitListener, renderItems, setText, setTextById } from "./dom.js";
 import { formatCount, formatName, formatNumber } from "./format.js";
 import { describeFailure, sendValveCommand } from "./valve_commands.js";
@@ -15,13 +16,23 @@ import { COMMAND_TONES, describeValve } from "./valves.js";
 const NO_COMMAND = { title: "", status: "", valves: [], remaining_pumps: [], has_site_list: true };
 
 /**
+ * @param {CommandFailure} failure
  * @param {string} title
  * @param {import("./types").GroupResult} result
  */
-function describeIncompleteResult(title, { valves, has_site_list }) {
-  const failedCount = valves.filter(({ error }) => error).length;
-  if (failedCount > 0) return `“${title}” failed for ${formatCount(failedCount, "valve")}.`;
-  return has_site_list ? "" : `“${title}” may have missed valves: sites.json is unusable.`;
+function recordIncompleteResult(failure, title, result) {
+  const { valves, has_site_list, unlisted_controllers: unlistedIds = [] } = result;
+  const failedIds = valves.filter(({ error }) => error).map(({ controller }) => controller);
+  const messages = [];
+  if (failedIds.length > 0) {
+    messages.push(`“${title}” failed for ${formatCount(failedIds.length, "valve")}.`);
+  }
+  if (!has_site_list) {
+    const reason = unlistedIds.length > 0
+      ? `lacks ${formatCount(unlistedIds.length, "controller")} of the mesh` : "is unusable";
+    messages.push(`“${title}” may have missed valves: sites.json ${reason}.`);
+  }
+  failure.recordError(messages.join(" "), has_site_list ? failedIds : []);
 }
 
 /**
@@ -33,6 +44,7 @@ function describeIncompleteResult(title, { valves, has_site_list }) {
 function describeOutcome({ command, error, assigned_pump }, controller, isTableNewer) {
   if (error) return { label: `Command ${describeFailure(new ApiError(error))}`, tone: "critical" };
   if (assigned_pump) return { label: `Assigned to pump ${assigned_pump}`, tone: "warning" };
+  if (!controller && isTableNewer) return { label: "Unknown: not listed here", tone: "warning" };
   const latest = controller && controller.valve;
   if (!controller || !command || !latest) return { label: "Waiting…", tone: "neutral" };
   const position = describeValve(controller.valve_state);
@@ -54,9 +66,10 @@ export class BlockDialog {
     this.onSent = onSent;
     /** @type {Map<number, Controller>} */
     this.controllers = new Map();
+    this.nowUs = 0;
     this.lastCommand = NO_COMMAND;
     this.isTableNewer = false;
-    /** @type {Map<string, {message: string}>} By block; the empty key is for all valves. */
+    /** @type {Map<string, CommandFailure>} By block; the empty key is for all valves. */
     this.failures = new Map();
     this.select = getElement("blocks", HTMLSelectElement);
 
@@ -77,9 +90,14 @@ export class BlockDialog {
   }
 
   /** @param {import("./types").ControllerTable} table */
-  setTable({ controllers }) {
+  setTable({ controllers, time_us }) {
     this.controllers = new Map(controllers.map((controller) => [controller.id, controller]));
+    this.nowUs = time_us;
     this.isTableNewer = true;
+    for (const failure of this.failures.values()) {
+      failure.clearIfResolved((id) => this.controllers.get(id));
+    }
+    this.renderFailures();
     this.renderBlocks();
     this.renderOutcomes();
   }
@@ -129,7 +147,7 @@ export class BlockDialog {
       `Other pumps’ valves got no command. Repeat “${title}” on: ${remaining}.`);
   }
 
-  /** A failure stays in view until the next command for its block, also outside the dialog. */
+  /** A failure stays in view also outside the dialog. */
   renderFailures() {
     const text = [...this.failures.values()].map(({ message }) => message).join(" ").trim();
     setTextById("block-error", text);
@@ -142,11 +160,12 @@ export class BlockDialog {
    */
   async sendCommand(title, request) {
     const key = "block" in request ? foldBlockName(request.block) : "";
-    const controllerIds = [...this.controllers.values()]
-      .filter(({ block }) => !key || foldBlockName(block) === key)
-      .flatMap(({ id, replaced_ids }) => [id, ...replaced_ids]);
+    const members =
+      [...this.controllers.values()].filter(({ block }) => !key || foldBlockName(block) === key);
+    const controllerIds = members.flatMap(({ id, replaced_ids }) => [id, ...replaced_ids]);
     const command = { ...NO_COMMAND, status: `${title}: sending…` };
-    const failure = { message: "" };
+    const failure =
+      new CommandFailure(request, members.filter(({ state }) => state !== "revoked"), this.nowUs);
     this.lastCommand = command;
     this.failures.set(key, failure);
     this.renderOutcomes();
@@ -159,10 +178,10 @@ export class BlockDialog {
       if (isRetry && command.valves.some((valve) => valve.command && valve.command.duplicate)) {
         command.status = "The first attempt had been sent, and was not repeated.";
       }
-      failure.message = describeIncompleteResult(title, command);
+      recordIncompleteResult(failure, title, command);
     } catch (error) {
       command.status = "";
-      failure.message = `“${title}” ${describeFailure(error)}.`;
+      failure.recordError(`“${title}” ${describeFailure(error)}.`);
     }
     this.renderOutcomes();
     this.renderFailures();

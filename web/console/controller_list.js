@@ -6,6 +6,7 @@ import { addClickListener, addItemClickListener, renderItems, setText, setTextBy
 import { FILTERS, createMatcher, hasLowBattery, isSilent } from "./filters.js";
 import { KEY_STATES, formatAge, formatName, formatNumber } from "./format.js";
 import { describeValve, getValveRank } from "./valves.js";
+import { loadViewState, saveViewState } from "./view_state.js";
 
 /** @typedef {import("./types").Controller} Controller */
 
@@ -50,7 +51,8 @@ function renderRow([site, id, lastSeen, battery, epoch, key, valve], controller,
   setText(battery, battery_percent === null ? "–" : `${battery_percent}%`,
     getTone(hasLowBattery(controller)));
   setText(epoch, controller.epoch === null ? "–" : String(controller.epoch));
-  setText(key, KEY_STATES[state].label, KEY_STATES[state].tone);
+  const isSpare = controller.spare && state !== "revoked";
+  setText(key, isSpare ? "Spare" : KEY_STATES[state].label, KEY_STATES[state].tone);
   const { label, tone } = describeValve(controller.valve_state);
   setText(valve, label, tone);
 }
@@ -67,16 +69,18 @@ export class ControllerList {
     /** @type {Controller[]} */
     this.matches = [];
     this.nowUs = 0;
-    /** @type {keyof Controller} */
-    this.sortField = "site";
-    this.sortDirection = 1;
-    this.pageIndex = 0;
+    const view = loadViewState();
+    this.sortField = view.sortField || "site";
+    this.sortDirection = view.sortDirection || 1;
+    this.pageIndex = view.pageIndex || 0;
     this.selectedId = 0;
 
     this.body = getElement("rows", HTMLElement);
     this.search = getElement("search", HTMLInputElement);
     this.filter = getElement("filter", HTMLSelectElement);
     for (const name in FILTERS) this.filter.add(new Option(FILTERS[name].label, name));
+    this.search.value = view.search || "";
+    if (view.filter && view.filter in FILTERS) this.filter.value = view.filter;
     this.headers = COLUMNS.map(([field, label]) => this.createHeader(field, label));
     getElement("columns", HTMLElement).append(...this.headers);
 
@@ -137,6 +141,9 @@ export class ControllerList {
   /** @param {number} pageIndex */
   showPage(pageIndex) {
     this.pageIndex = pageIndex;
+    const { search, filter, sortField, sortDirection } = this;
+    saveViewState(
+      { search: search.value, filter: filter.value, sortField, sortDirection, pageIndex });
     this.updateMatches();
     getElement("table-viewport", HTMLElement).scrollTop = 0;
   }

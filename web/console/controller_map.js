@@ -44,6 +44,7 @@ export class ControllerMap {
     /** @type {Map<number, Entry>} */
     this.entries = new Map();
     this.markerRadius = 0;
+    this.selectedId = 0;
     this.map = L.map("map", {
       crs: L.CRS.Simple, renderer: L.canvas({ tolerance: 2 }), attributionControl: false,
       center: [0, 0], zoom: 0, minZoom: -10, maxZoom: 3, zoomSnap: 0.1,
@@ -79,6 +80,7 @@ export class ControllerMap {
       if (!entries.has(id)) marker.remove();
     }
     this.entries = entries;
+    this.renderSelection();
     if (hasPosition(pump)) this.pumpMarker.setLatLng(getPosition(pump)).addTo(this.map);
     const sites = [pump, ...positioned].filter(hasPosition);
     this.linkLayer.setLinks(positioned, new Map(sites.map((site) => [site.id, getPosition(site)])));
@@ -111,12 +113,16 @@ export class ControllerMap {
 
   /** @param {number} id */
   selectController(id) {
+    this.selectedId = id;
+    this.renderSelection();
     const entry = this.entries.get(id);
-    this.selectionMarker.remove();
-    if (!entry) return;
-    const position = getPosition(entry.controller);
-    this.selectionMarker.setLatLng(position).addTo(this.map);
-    this.map.panInside(position, VIEW_OPTIONS);
+    if (entry) this.map.panInside(getPosition(entry.controller), VIEW_OPTIONS);
+  }
+
+  renderSelection() {
+    const entry = this.entries.get(this.selectedId);
+    if (entry) this.selectionMarker.setLatLng(getPosition(entry.controller)).addTo(this.map);
+    else this.selectionMarker.remove();
   }
 
   /** @param {Controller} controller */

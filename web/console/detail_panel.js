@@ -1,9 +1,11 @@
 // The selected controller: its valve, recent commands and latest readings.
 
 import { getElement } from "../shared/elements.js";
-import { fetchLatestReadings, fetchValveCommands } from "./api.js";
+import { fetchAssignment, fetchLatestReadings, fetchValveCommands } from "./api.js";
+import { CommandFailure } from "./command_failure.js";
 import { addClickListener, addSubmitListener, renderItems, setText, setTextById } from "./dom.js";
-import { formatAge, formatDuration, formatError, formatName, formatTime } from "./format.js";
+import { formatAge, formatDuration, formatError, formatName, formatPayload, formatTime }
+  from "./format.js";
 import { describeFailure, sendValveCommand } from "./valve_commands.js";
 import { COMMAND_TONES, describeValve } from "./valves.js";
 
@@ -54,7 +56,7 @@ function renderCommands(commands, nowUs) {
 /** @param {import("./types").Reading[]} readings */
 function renderReadings(readings) {
   renderItems("readings", readings, "cursor", ([payload, time], reading) => {
-    const text = reading.text === null ? `0x${reading.payload}` : reading.text;
+    const text = formatPayload(reading.payload);
     setText(payload, text);
     payload.setAttribute("title", text);
     const arrival = `received ${formatTime(reading.received_us)}`;
@@ -74,16 +76,30 @@ function formatSummary({ id, state, last_seen_us, replaced_ids }, nowUs) {
   return parts.join(" · ");
 }
 
+/**
+ * @param {import("./types").Assignment} assignment Of a controller that the table lacks.
+ * @param {number} ownPumpId
+ */
+function describeDeparture({ id, pump, replaced_by }, ownPumpId) {
+  if (replaced_by) return `Id ${id} was replaced by id ${replaced_by}.`;
+  if (pump.id === ownPumpId) return `This pump does not list id ${id}.`;
+  const name = pump.site ? `${pump.site} (pump ${pump.id})` : `pump ${pump.id}`;
+  return `Id ${id} now belongs to ${name}. Operate its valve there.`;
+}
+
 export class DetailPanel {
   /** @param {() => void} onEscape */
   constructor(onEscape) {
     /** @type {import("./types").Controller[]} */
     this.controllers = [];
     this.nowUs = 0;
+    this.pumpId = 0;
     this.selectedId = 0;
+    /** Whether the panel shows the selected controller as absent from the table. */
+    this.hasDeparted = false;
     this.requestSequence = 0;
     this.renderedSequence = 0;
-    /** @type {Map<number, {progress: string, error: string}>} Of each one's latest command. */
+    /** @type {Map<number, {progress: string, failure: CommandFailure}>} By controller. */
     this.notices = new Map();
 
     const duration = getElement("duration", HTMLInputElement);
@@ -97,34 +113,63 @@ export class DetailPanel {
   }
 
   /** @param {import("./types").ControllerTable} table */
-  setTable({ controllers, time_us }) {
+  setTable({ pump, controllers, time_us }) {
     this.controllers = controllers;
+    this.pumpId = pump.id;
     this.nowUs = time_us;
+    for (const [id, notice] of this.notices) {
+      const controller = this.findController(id);
+      notice.failure.clearIfResolved(() => controller);
+    }
+    this.renderNotices();
     if (this.selectedId) this.refreshPanel();
   }
 
   /** @param {number} id */
   selectController(id) {
     this.selectedId = id;
-    this.renderedSequence = this.requestSequence;
-    renderCommands([], this.nowUs);
-    renderReadings([]);
+    this.hasDeparted = false;
+    setTextById("detail-name", formatName({ id, site: "" }));
+    this.clearHistory();
     this.renderNotices();
     getElement("detail", HTMLElement).hidden = false;
     this.refreshPanel();
-    getElement("detail-name", HTMLElement).focus();
   }
 
-  findController() {
-    return this.controllers.find(({ id }) => id === this.selectedId);
+  /** On a small screen, this also scrolls the valve's controls into view. */
+  focusPanel() {
+    const panel = getElement("detail-panel", HTMLElement);
+    getElement("detail-name", HTMLElement).focus({ preventScroll: true });
+    panel.scrollTop = 0;
+    const { bottom } = getElement("valve-form", HTMLElement).getBoundingClientRect();
+    if (panel.getBoundingClientRect().top < 0 || bottom > innerHeight) panel.scrollIntoView();
+  }
+
+  /** Also discards the responses that are still to come. */
+  clearHistory() {
+    this.renderedSequence = this.requestSequence;
+    renderCommands([], this.nowUs);
+    renderReadings([]);
+    setTextById("detail-error", "");
+  }
+
+  findController(controllerId = this.selectedId) {
+    return this.controllers.find(({ id }) => id === controllerId);
   }
 
   refreshPanel() {
     const controller = this.findController();
     getElement("valve-controls", HTMLFieldSetElement).disabled =
       !controller || controller.state === "revoked";
+    const hadDeparted = this.hasDeparted;
+    this.hasDeparted = !controller;
+    if (this.hasDeparted !== hadDeparted) this.clearHistory();
     if (!controller) {
-      setTextById("detail-summary", `This pump no longer lists id ${this.selectedId}.`);
+      if (!hadDeparted) {
+        setTextById("detail-summary", `This pump no longer lists id ${this.selectedId}.`);
+      }
+      setTextById("valve-state", "Unknown", "warning");
+      this.refreshAssignment();
       return;
     }
     setTextById("detail-name", formatName(controller));
@@ -134,21 +179,38 @@ export class DetailPanel {
     this.refreshHistory();
   }
 
-  async refreshHistory() {
+  /**
+   * A late response must not replace a newer one, nor appear under another controller.
+   * @template Result
+   * @param {Promise<Result>} request
+   * @param {(result: Result) => void} renderResult
+   * @param {(error: unknown) => void} renderError
+   */
+  async renderUnlessOutdated(request, renderResult, renderError) {
     const sequence = ++this.requestSequence;
-    try {
-      const [commands, readings] = await Promise.all([
-        fetchValveCommands(this.selectedId), fetchLatestReadings(this.selectedId, READING_COUNT),
-      ]);
-      // A late response must not replace a newer one, nor appear under another controller.
-      if (sequence <= this.renderedSequence) return;
-      this.renderedSequence = sequence;
+    const render = await request.then(
+      (result) => () => renderResult(result), (error) => () => renderError(error));
+    if (sequence <= this.renderedSequence) return;
+    this.renderedSequence = sequence;
+    render();
+  }
+
+  refreshAssignment() {
+    this.renderUnlessOutdated(fetchAssignment(this.selectedId), (assignment) => {
+      setTextById("detail-name", formatName(assignment));
+      setTextById("detail-summary", describeDeparture(assignment, this.pumpId));
+    }, () => setTextById("detail-summary", `This pump no longer lists id ${this.selectedId}.`));
+  }
+
+  refreshHistory() {
+    const request = Promise.all(
+      [fetchValveCommands(this.selectedId), fetchLatestReadings(this.selectedId, READING_COUNT)]);
+    this.renderUnlessOutdated(request, ([commands, readings]) => {
       renderCommands(commands, this.nowUs);
       renderReadings(readings);
       setTextById("detail-error", "");
-    } catch (error) {
-      setTextById("detail-error", `Cannot refresh commands and readings: ${formatError(error)}.`);
-    }
+    }, (error) =>
+      setTextById("detail-error", `Cannot refresh commands and readings: ${formatError(error)}.`));
   }
 
   /** @param {import("./types").ValveRequest} request */
@@ -157,7 +219,8 @@ export class DetailPanel {
     if (!controller) return;
     const { id } = controller;
     const subject = `The ${request.action} command for ${formatName(controller)}`;
-    const notice = { progress: `${subject} is being sent…`, error: "" };
+    const failure = new CommandFailure(request, [controller], this.nowUs);
+    const notice = { progress: `${subject} is being sent…`, failure };
     this.notices.set(id, notice);
     this.renderNotices();
     try {
@@ -166,15 +229,16 @@ export class DetailPanel {
       notice.progress =
         isRetry && duplicate ? `${subject} had been sent, and was not repeated.` : "";
     } catch (error) {
-      Object.assign(notice, { progress: "", error: `${subject} ${describeFailure(error)}.` });
+      notice.progress = "";
+      failure.recordError(`${subject} ${describeFailure(error)}.`);
     }
     this.renderNotices();
     this.refreshPanel();
   }
 
-  /** A failure stays in view, under any controller, until the next command for its own. */
+  /** A failure stays in view under any controller. */
   renderNotices() {
-    const errors = [...this.notices.values()].map(({ error }) => error).filter(Boolean);
+    const errors = [...this.notices.values()].map(({ failure }) => failure.message).filter(Boolean);
     setTextById("valve-error", errors.join(" "));
     const notice = this.notices.get(this.selectedId);
     setTextById("valve-progress", notice ? notice.progress : "");

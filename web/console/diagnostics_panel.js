@@ -1,5 +1,6 @@
 // The selected controller's last report, and a ping that asks it for its neighbours.
 
+import { getElement } from "../shared/elements.js";
 import { pingController } from "./api.js";
 import { addClickListener, renderItems, setText, setTextById } from "./dom.js";
 import { formatAge, formatCount, formatError, formatName } from "./format.js";
@@ -9,6 +10,8 @@ export class DiagnosticsPanel {
     /** @type {import("./types").ControllerTable | null} */
     this.table = null;
     this.selectedId = 0;
+    /** Only the result of the latest ping since the selection is shown. */
+    this.pingSequence = 0;
     addClickListener("ping", () => this.sendPing());
   }
 
@@ -21,6 +24,7 @@ export class DiagnosticsPanel {
   /** @param {number} id */
   selectController(id) {
     this.selectedId = id;
+    ++this.pingSequence;
     this.renderPing("", []);
     this.renderReport();
   }
@@ -53,7 +57,9 @@ export class DiagnosticsPanel {
     if (!this.table) return;
     const controller = this.table.controllers.find(({ id }) => id === this.selectedId);
     const fields = controller && controller.diagnostics
-      ? this.describeReport(controller.diagnostics, this.table.time_us) : { Reported: "never" };
+      ? this.describeReport(controller.diagnostics, this.table.time_us)
+      : { Reported: controller ? "never" : "unknown" };
+    getElement("ping", HTMLButtonElement).disabled = !controller;
     const rows = Object.entries(fields).map(([label, text]) => ({ label, text }));
     renderItems("diagnostics", rows.filter(({ text }) => text), "label", ([term, value], row) => {
       setText(term, row.label);
@@ -74,15 +80,16 @@ export class DiagnosticsPanel {
   }
 
   async sendPing() {
-    const id = this.selectedId;
+    const sequence = ++this.pingSequence;
     this.renderPing("Waiting for the answer…", []);
     try {
-      const { round_trip_ms, neighbors } = await pingController(id);
+      const { round_trip_ms, neighbors } = await pingController(this.selectedId);
       const count = formatCount(neighbors.length, "neighbour");
       const message = `Answered in ${round_trip_ms} ms, with ${count}.`;
-      if (id === this.selectedId) this.renderPing(message, neighbors);
+      if (sequence === this.pingSequence) this.renderPing(message, neighbors);
     } catch (error) {
-      if (id === this.selectedId) this.renderPing(`The ping failed: ${formatError(error)}.`, []);
+      const message = `The ping failed: ${formatError(error)}.`;
+      if (sequence === this.pingSequence) this.renderPing(message, []);
     }
   }
 }

@@ -15,13 +15,13 @@ export function hasLowBattery({ state, battery_percent }) {
  * @param {Controller} controller
  * @param {number} nowUs
  */
-export function isSilent({ state, last_seen_us }, nowUs) {
-  return state !== "revoked" && nowUs - (last_seen_us || 0) > SILENCE_THRESHOLD_US;
+export function isSilent({ state, last_seen_us, spare }, nowUs) {
+  return state !== "revoked" && !spare && nowUs - (last_seen_us || 0) > SILENCE_THRESHOLD_US;
 }
 
 /** @param {Controller} controller */
-function isStraggler({ state }) {
-  return state === "behind" || state === "never_seen";
+function isStraggler({ state, spare }) {
+  return state === "behind" || (state === "never_seen" && !spare);
 }
 
 /** @type {Record<string, {label: string, test: (row: Controller, nowUs: number) => boolean}>} */

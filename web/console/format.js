@@ -54,6 +54,23 @@ export function formatTime(timeUs) {
   return isToday ? time.toLocaleTimeString() : time.toLocaleString();
 }
 
+/** @param {import("./types").Period} period An unknown end is omitted. */
+export function formatPeriod({ from_us, to_us }) {
+  return [from_us && `from ${formatTime(from_us)}`, to_us && `until ${formatTime(to_us)}`]
+    .filter(Boolean).join(" ");
+}
+
+/**
+ * Returns the payload as text if it is printable UTF-8, and otherwise in hexadecimal.
+ * @param {string} payload Hexadecimal.
+ */
+export function formatPayload(payload) {
+  const bytes = Uint8Array.from(payload.match(/../g) || [], (byte) => parseInt(byte, 16));
+  const text = new TextDecoder().decode(bytes).replace(/(?!^)\r?\n$/, "");
+  // The decoder replaces invalid bytes with U+FFFD.
+  return /[\p{Cc}\p{Cn}\p{Co}\p{Bidi_Control}\ufffd]/u.test(text) ? `0x${payload}` : text;
+}
+
 /** @param {unknown} error */
 export function formatError(error) {
   return error instanceof Error ? error.message : String(error);

@@ -5,14 +5,17 @@ import { fetchControllers, fetchLockout, fetchStatus } from "./api.js";
 import { BlockDialog } from "./block_dialog.js";
 import { ControllerList } from "./controller_list.js";
 import { ControllerMap } from "./controller_map.js";
+import { CoveragePanel } from "./coverage_panel.js";
 import { DetailPanel } from "./detail_panel.js";
 import { DiagnosticsPanel } from "./diagnostics_panel.js";
 import { renderItems, setText, setTextById } from "./dom.js";
 import { formatCount, formatError, formatTime } from "./format.js";
 import { LockoutPanel } from "./lockout_panel.js";
 import { initializeOrderDialog } from "./order_dialog.js";
+import { initializeRecoveryDialog, showRecoveryDialog } from "./recovery_dialog.js";
 import { initializeToken } from "./token.js";
 import { recordStationTime } from "./valve_commands.js";
+import { loadViewState, saveViewState } from "./view_state.js";
 
 const POLL_INTERVAL_MS = 1500;
 
@@ -20,37 +23,47 @@ const map = new ControllerMap(selectController);
 const list = new ControllerList(selectController, (matches) => map.highlightControllers(matches));
 const blockDialog = new BlockDialog(pollStation);
 const detailPanel = new DetailPanel(() => list.focusSelectedRow());
-const diagnosticsPanel = new DiagnosticsPanel();
 const lockoutPanel = new LockoutPanel(selectController);
+const controllerPanels = [map, list, detailPanel, new CoveragePanel(), new DiagnosticsPanel()];
 
 let lastUpdateUs = 0;
 let pollTimer = 0;
 let pollCancellation = new AbortController();
 
 /** @param {number} id */
+function showController(id) {
+  for (const panel of controllerPanels) panel.selectController(id);
+}
+
+/** @param {number} id */
 function selectController(id) {
-  for (const panel of [map, list, detailPanel, diagnosticsPanel]) panel.selectController(id);
+  saveViewState({ selectedId: id });
+  showController(id);
+  detailPanel.focusPanel();
 }
 
 /** @param {import("./types").Status} status */
 function renderAlarms({ alarms }) {
-  renderItems("alarms", alarms, "code", ([text], { severity, message }) =>
-    setText(text, `${severity === "critical" ? "Critical" : "Warning"}: ${message}`, severity));
+  renderItems("alarms", alarms, "code", ([text, details], { code, severity, message }) => {
+    setText(text, `${severity === "critical" ? "Critical" : "Warning"}: ${message}`, severity);
+    Object.assign(details, { hidden: code !== "disk_lost", onclick: showRecoveryDialog });
+  });
 }
 
 /** @param {import("./types").ControllerTable} table */
 function renderTable(table) {
   const { pump, controllers, time_us } = table;
   const name = pump.site || `Pump ${pump.id}`;
+  const isFirstTable = !lastUpdateUs;
   lastUpdateUs = time_us;
   recordStationTime(time_us);
   document.title = `${name} · Fieldmesh`;
   setTextById("pump-name", name);
   setTextById("pump-summary", `Pump ${pump.id} · ${formatCount(controllers.length, "controller")}` +
     ` · updated ${formatTime(time_us)}`);
-  for (const panel of [map, list, detailPanel, diagnosticsPanel, blockDialog]) {
-    panel.setTable(table);
-  }
+  for (const panel of [...controllerPanels, blockDialog]) panel.setTable(table);
+  const { selectedId } = loadViewState();
+  if (isFirstTable && selectedId) showController(selectedId);
 }
 
 /** @param {string} reason Empty while the data is current. */
@@ -91,6 +104,7 @@ async function pollStation() {
 
 initializeToken();
 initializeOrderDialog(pollStation);
+initializeRecoveryDialog();
 // Browsers throttle the timers of a hidden tab.
 document.addEventListener("visibilitychange", pollStation);
 pollStation();

@@ -19,6 +19,14 @@ function showResult(text, tone) {
   setTextById("order-result", text, tone);
 }
 
+/**
+ * A result belongs to the order in the dialog, so that cannot change while it is handed over.
+ * @param {boolean} isSubmitting
+ */
+function lockInputs(isSubmitting) {
+  orderInput.readOnly = fileInput.disabled = submitButton.disabled = isSubmitting;
+}
+
 async function readOrderFile() {
   const [file] = fileInput.files || [];
   if (!file) return;
@@ -55,7 +63,7 @@ function describeFailure(error) {
 
 async function handleSubmit() {
   showResult("Waiting for other nodes to store the order…", "neutral");
-  submitButton.disabled = true;
+  lockInputs(true);
   try {
     const result = await submitOrder(orderInput.value);
     if (result.outcome === "applied") {
@@ -71,18 +79,24 @@ async function handleSubmit() {
     showResult(describeFailure(error), "critical");
   }
   if (!dialog.open) dialog.showModal(); // The user closed it before the result arrived.
-  submitButton.disabled = false;
+  lockInputs(false);
   submitButton.focus();
 }
 
 /** @param {() => void} onSubmitted */
 export function initializeOrderDialog(onSubmitted) {
   addClickListener("show-order-dialog", () => {
-    getElement("order-form", HTMLFormElement).reset();
-    showResult("");
+    if (!submitButton.disabled) {
+      getElement("order-form", HTMLFormElement).reset();
+      showResult("");
+    }
     dialog.showModal();
   });
   addClickListener("close-order-dialog", () => dialog.close());
   addSubmitListener("order-form", () => handleSubmit().then(onSubmitted));
+  orderInput.addEventListener("input", () => {
+    fileInput.value = "";
+    showResult("");
+  });
   fileInput.addEventListener("change", readOrderFile);
 }

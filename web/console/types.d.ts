@@ -38,9 +38,11 @@ export interface Controller extends Site {
   battery_percent: number | null;
   replaced_ids: number[];
   diagnostics: Diagnostics | null;
-  valve: Pick<ValveCommand, "message_id" | "action" | "state"> | null;
+  valve: Pick<ValveCommand, "message_id" | "action" | "duration_s" | "state" | "late_outcome"
+    | "updated_us"> | null;
   valve_state: ValveState;
   block: string;
+  spare: boolean;
 }
 
 export interface ControllerTable {
@@ -122,6 +124,7 @@ export interface GroupResult {
   valves: GroupMember[];
   remaining_pumps: { pump: number; site: string; controllers: number[] }[];
   has_site_list: boolean;
+  unlisted_controllers?: number[];
 }
 
 export interface ValveCommand {
@@ -130,6 +133,7 @@ export interface ValveCommand {
   duration_s: number;
   state: "queued" | "stored" | "applied" | "expired" | "refused" | "cancelled" | "duplicate"
     | "unknown";
+  late_outcome: "applied" | null;
   closed_by: "duration" | "restart" | "failsafe" | null;
   created_us: number;
   expires_us: number;
@@ -142,5 +146,48 @@ export interface Reading {
   received_us: number;
   sent_us: number | null;
   payload: string;
-  text: string | null;
+}
+
+export interface Assignment extends Device {
+  pump: Device;
+  replaced_by: number | null;
+}
+
+export interface Period {
+  from_us: number | null;
+  to_us: number | null;
+}
+
+export interface CoverageInterval extends Period {
+  state: "complete" | "pending" | "elsewhere" | "missing" | "unverified" | "pruned";
+  message_count: number | null;
+  holder: number | null;
+}
+
+export interface MessagePeriod extends Period {
+  message_count: number;
+}
+
+export interface RecoverySite {
+  controller: number;
+  site: string;
+  has_reported: boolean;
+  valve_closed: boolean;
+  recovered: MessagePeriod | null;
+  awaited: MessagePeriod | null;
+  lost: MessagePeriod | null;
+}
+
+export interface Recovery {
+  message: string;
+  sites: RecoverySite[];
+}
+
+export interface ViewState {
+  selectedId: number;
+  search: string;
+  filter: string;
+  sortField: keyof Controller;
+  sortDirection: number;
+  pageIndex: number;
 }

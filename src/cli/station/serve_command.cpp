@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -14,6 +15,8 @@ namespace fieldmesh::station {
 namespace {
 
 constexpr std::chrono::seconds kStopTimeout{2};
+/// By default each thread gets an arena, which keeps the memory of the thread's largest request.
+constexpr int kMallocArenaCount = 2;
 
 struct ServeOptions {
   std::optional<std::string> site_list_path;
@@ -57,6 +60,7 @@ void print_url(const std::string& url, const AccessToken& token, const std::stri
 }
 
 void run_serve(const ServeOptions& options, const PumpDirectory& directory, Output& output) {
+  ::mallopt(M_ARENA_MAX, kMallocArenaCount);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("station"));
   StationContext station(directory,
                          options.site_list_path.value_or(directory.get_site_list_path()));

@@ -10,7 +10,8 @@ constexpr std::array kColumnNames{"id",          "site",         "x_m",
                                   "y_m",         "latitude",     "longitude",
                                   "state",       "last_seen_us", "battery_percent",
                                   "epoch",       "replaced_ids", "valve",
-                                  "valve_state", "block",        "diagnostics"};
+                                  "valve_state", "block",        "diagnostics",
+                                  "spare"};
 
 template <typename T>
 Json encode_optional(const std::optional<T>& value) {
@@ -75,6 +76,7 @@ Json encode_controller_row(NodeId id, const ControllerTable& table, const SiteIn
   row.push_back(encode_current_valve_state(id, table, store, pump));
   row.push_back(site && site->id == id ? site->block : "");
   row.push_back(entry.diagnostics ? encode_diagnostics(*entry.diagnostics) : Json());
+  row.push_back(entry.is_stored_spare);
   return row;
 }
 

@@ -5,6 +5,7 @@
 #include <semaphore>
 
 #include "host/credential.h"
+#include "station/service/assignment_query.h"
 #include "station/service/controller_json.h"
 #include "station/service/coverage_json.h"
 #include "station/service/csv_export.h"
@@ -124,6 +125,13 @@ HttpResponse serve_valve_status(StationContext& station, const HttpRequest& requ
   const NodeId controller = get_path_controller(request);
   return make_json_response(station.commands.send_to_controller(
       controller, {{"method", "valve_status"}, {"controller", controller}}));
+}
+
+HttpResponse serve_assignment(StationContext& station, const HttpRequest& request) {
+  const NodeId controller = get_path_controller(request);
+  PumpClient pump(station.directory);
+  return make_json_response(
+      query_assignment(controller, pump, *station.sites.get_snapshot().index));
 }
 
 HttpResponse serve_valves(StationContext& station, const HttpRequest& request) {
@@ -282,6 +290,8 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
   add_query("/api/v1/rotation", HttpLane::kNode, serve_without_parameters<serve_rotation>);
   add_query("/api/v1/controllers/*/valve", HttpLane::kNode,
             serve_without_parameters<serve_valve_status>);
+  add_query("/api/v1/controllers/*/assignment", HttpLane::kNode,
+            serve_without_parameters<serve_assignment>);
   add_query("/api/v1/valves", HttpLane::kNode, serve_valves);
   add_query("/api/v1/readings", HttpLane::kDatabase, serve_readings);
   add_query("/api/v1/readings.csv", HttpLane::kDatabase,

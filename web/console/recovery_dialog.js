@@ -1,0 +1,62 @@
+// What the pump has recovered, awaits and has lost since its disk was lost or restored, by site.
+
+import { getElement } from "../shared/elements.js";
+import { fetchRecovery } from "./api.js";
+import { addClickListener, renderItems, setText, setTextById } from "./dom.js";
+import { createMatcher } from "./filters.js";
+import { formatCount, formatError, formatName, formatPeriod } from "./format.js";
+
+const MAX_ROW_COUNT = 100;
+
+const dialog = getElement("recovery-dialog", HTMLDialogElement);
+const search = getElement("recovery-search", HTMLInputElement);
+
+/** @type {import("./types").RecoverySite[]} */
+let sites = [];
+
+/** @param {import("./types").MessagePeriod | null} period */
+function describePeriod(period) {
+  if (!period) return "none";
+  return `${formatCount(period.message_count, "message")} ${formatPeriod(period)}`;
+}
+
+function renderSites() {
+  const matches = sites.map((site) => ({ ...site, id: site.controller }))
+    .filter(createMatcher(search.value));
+  const rows = matches.slice(0, MAX_ROW_COUNT);
+  renderItems("recovery-sites", rows, "id", ([name, note, recovered, awaited, lost], site) => {
+    /** @param {import("./types").MessagePeriod | null} period */
+    const describeCell = (period) =>
+      (site.has_reported || period ? describePeriod(period) : "unknown");
+    setText(name, formatName(site));
+    setText(note, [site.has_reported ? "" : "Has not reported yet.",
+      site.valve_closed ? "The pump closed its valve." : ""].join(" ").trim());
+    setText(recovered, describeCell(site.recovered));
+    setText(awaited, describeCell(site.awaited), site.awaited ? "warning" : "neutral");
+    setText(lost, describeCell(site.lost), site.lost ? "critical" : "neutral");
+  });
+  const total = formatCount(matches.length, "site");
+  setTextById("recovery-count",
+    rows.length < matches.length ? `The first ${rows.length} of ${total}.` : `${total}.`);
+}
+
+export async function showRecoveryDialog() {
+  sites = [];
+  renderSites();
+  setTextById("recovery-count", "");
+  setTextById("recovery-summary", "Loading…", "neutral");
+  dialog.showModal();
+  try {
+    const recovery = await fetchRecovery();
+    sites = recovery ? recovery.sites : [];
+    setTextById("recovery-summary", recovery ? recovery.message : "No disk was lost.", "warning");
+    renderSites();
+  } catch (error) {
+    setTextById("recovery-summary", `Cannot load the details: ${formatError(error)}.`, "critical");
+  }
+}
+
+export function initializeRecoveryDialog() {
+  addClickListener("hide-recovery-dialog", () => dialog.close());
+  search.addEventListener("input", renderSites);
+}
