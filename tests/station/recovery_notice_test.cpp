@@ -100,6 +100,14 @@ TEST_F(RecoveryNoticeTest, RangesOfARevokedPumpAreNotPartOfIt) {
   EXPECT_EQ(load_notice().sites.at(kSource).lost.message_count, 10);
 }
 
+TEST_F(RecoveryNoticeTest, CountsEvictedMessagesOnlyIfTheyMayPrecedeTheLoss) {
+  store->get_disk_loss_log().report_replacement();
+  commit_batch({.ranges = {make_reading_range(kMissing, 0, 10, kUnknownStream),
+                           make_reading_range(kStored, 10, 5000),
+                           make_reading_range(kMissing, 5000, 5001, kUnknownStream)}});
+  EXPECT_EQ(load_notice().sites.at(kSource).lost.message_count, 10);
+}
+
 TEST_F(RecoveryNoticeTest, LaterRollbackReplacesIt) {
   commit_inventory();
   refill_messages(10, 20);

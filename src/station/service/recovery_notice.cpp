@@ -19,6 +19,7 @@ MessagePeriod read_period(const Query& row) {
 /// Adds the ranges that this pump had acknowledged, and still lacks. Where a range has no send
 /// time, its neighbour or the loss itself gives a bound.
 void add_absent_ranges(const Database& database, NodeId pump_id, Recovery& recovery) {
+  const WallTime started_at = recovery.loss.started_at;
   for (Query row = database.start_query(
            "SELECT source, end_sequence - first_sequence,"
            "  coalesce(nullif(range.first_sent_ms, 0), ("
@@ -30,16 +31,20 @@ void add_absent_ranges(const Database& database, NodeId pump_id, Recovery& recov
            "      ORDER BY end_sequence LIMIT 1)"
            "    WHERE first_sequence = range.end_sequence AND first_sent_ms BETWEEN 1 AND ?1), ?1),"
            "  state "
-           "FROM ranges AS range INDEXED BY ranges_by_time JOIN refills USING (source) "
-           "WHERE detected_at_ms BETWEEN ?1 - 1000 AND ?2 "
-           "AND state IN (?3, ?4) AND holder = ?5 AND has_lost_messages "
-           "AND (range.first_sent_ms < ?1 OR ?1 < ?6)",
-           recovery.loss.started_at, recovery.loss.updated_at + kLossAlarmDuration,
-           RangeState::kPending, RangeState::kMissing, pump_id, kEarliestValidWallTime);
+           "FROM ranges AS range INDEXED BY ranges_by_time "
+           "WHERE detected_at_ms BETWEEN ?1 - 1000 AND ?2 AND state IN (?3, ?4) AND holder = ?5",
+           started_at, recovery.loss.updated_at + kLossAlarmDuration, RangeState::kPending,
+           RangeState::kMissing, pump_id);
        row.fetch_row();) {
+    MessagePeriod period = read_period(row);
+    if (started_at < kEarliestValidWallTime) {
+      if (period.to == started_at) period.to.reset();
+    } else if (period.from > started_at) {
+      continue;  // They were lost later, as by corruption at the controller.
+    }
     SiteRecovery& site = recovery.sites[row.get_integer<NodeId>(0)];
     (row.get_integer<RangeState>(4) == RangeState::kPending ? site.awaited : site.lost)
-        .add_period(read_period(row));
+        .add_period(period);
   }
 }
 
