@@ -108,6 +108,15 @@ TEST_F(RecoveryNoticeTest, CountsEvictedMessagesOnlyIfTheyMayPrecedeTheLoss) {
   EXPECT_EQ(load_notice().sites.at(kSource).lost.message_count, 10);
 }
 
+TEST_F(RecoveryNoticeTest, RevokedControllerIsUnknownOnlyIfItWasActiveAtTheBackup) {
+  Recovery recovery{{.started_at = kStartTime + 5h, .last_kept_at = kStartTime}};
+  ControllerTable table;
+  table.entries[NodeId{8}] = {ControllerState::kRevoked, kStartTime - 1min};
+  table.entries[NodeId{9}] = {ControllerState::kRevoked, kStartTime - 24h};
+  recovery.add_unreported_controllers(table);
+  EXPECT_THAT(recovery.sites, testing::ElementsAre(testing::Key(NodeId{8})));
+}
+
 TEST_F(RecoveryNoticeTest, LaterRollbackReplacesIt) {
   commit_inventory();
   refill_messages(10, 20);

@@ -6,6 +6,9 @@
 namespace fieldmesh::station {
 namespace {
 
+/// A revoked controller that was silent for this long before a backup is not waited for.
+constexpr auto kMaxContactInterval = 1h;
+
 using PeriodMember = MessagePeriod SiteRecovery::*;
 
 /// Reads a count and two times from the columns 1 to 3.
@@ -125,10 +128,11 @@ void MessagePeriod::add_period(const MessagePeriod& other) {
 
 void Recovery::add_unreported_controllers(const ControllerTable& table) {
   for (const auto& [id, entry] : table.entries) {
-    if (entry.state != ControllerState::kRevoked && !entry.is_stored_spare &&
-        entry.last_seen_at < loss.started_at) {
+    const bool was_revoked_before = entry.state == ControllerState::kRevoked &&
+                                    entry.last_seen_at &&
+                                    *entry.last_seen_at + kMaxContactInterval < loss.last_kept_at;
+    if (!was_revoked_before && !entry.is_stored_spare && entry.last_seen_at < loss.started_at)
       sites[id].has_reported = false;
-    }
   }
 }
 
