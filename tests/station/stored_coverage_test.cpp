@@ -159,6 +159,8 @@ TEST_F(StoredCoverageTest, CandidatesIncludeEverySourceWithAnAlarm) {
         range.source = NodeId{source};
         range.first_sent_at = range.last_sent_at = range.detected_at =
             to_pump_time(kStartTime.time_since_epoch() + 1h * ranges.size());
+        // A recent first range would make every source a candidate.
+        if (boot == 1) range.detected_at = {};
       }
     }
   }
@@ -168,7 +170,7 @@ TEST_F(StoredCoverageTest, CandidatesIncludeEverySourceWithAnAlarm) {
   std::size_t alarm_count = 0;
   for (const NodeId source : list_range_sources(reader, kNoNode, SIZE_MAX)) {
     if (std::ranges::all_of(load_coverage(reader, source), [](const StoredInterval& interval) {
-          return interval.alarm == CoverageAlarm::kNone;
+          return interval.alarm == CoverageAlarm::kNone || interval.detected_at == PumpTime{};
         })) {
       continue;
     }
@@ -176,6 +178,7 @@ TEST_F(StoredCoverageTest, CandidatesIncludeEverySourceWithAnAlarm) {
     EXPECT_TRUE(std::ranges::binary_search(candidates, source)) << to_underlying(source);
   }
   EXPECT_GT(alarm_count, kSourceCount / 4);
+  EXPECT_LT(candidates.size(), kSourceCount * 3 / 4);
 }
 
 TEST_F(StoredCoverageTest, AlarmCostDoesNotDependOnOlderRanges) {
