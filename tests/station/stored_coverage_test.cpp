@@ -122,6 +122,17 @@ TEST_F(StoredCoverageTest, PagesListEachControllerOnce) {
   EXPECT_THAT(ids, ElementsAre(0, 3, 4, 5, 6));
 }
 
+TEST_F(StoredCoverageTest, PageEndsAfterAControllerWithALongHistory) {
+  std::vector ranges{make_reading_range(kStored, 0, 1)};
+  ranges.front().source = NodeId{8};
+  for (std::uint32_t boot = 0; boot < 5000; ++boot)
+    ranges.push_back(make_reading_range(kStored, boot, boot + 1, StreamId{(boot + 1) << 12U}));
+  commit_ranges(ranges);
+  const Json page = query_coverage(reader, sites, NodeId{1}, {});
+  EXPECT_EQ(page.at("controllers").size(), 1);
+  EXPECT_EQ(page.at("has_more"), true);
+}
+
 TEST_F(StoredCoverageTest, LossAlarmsForAWeekAndItsCountersNeverFall) {
   commit_ranges(
       {make_reading_range(kMissing, 0, 30, kUnknownStream), make_reading_range(kStored, 30, 40)});

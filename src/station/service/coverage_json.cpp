@@ -12,6 +12,8 @@ namespace fieldmesh::station {
 namespace {
 
 constexpr std::size_t kMaxCoveragePageSize = 10'000;
+/// A page also ends with the controller that reaches this many intervals, which bounds its memory.
+constexpr std::size_t kMaxPageIntervalCount = 10'000;
 /// By CoverageState, and then for StoredInterval::is_pruned.
 constexpr std::array<std::string_view, 6> kCoverageStateNames{"complete", "pending",    "elsewhere",
                                                               "missing",  "unverified", "pruned"};
@@ -173,20 +175,23 @@ Json query_coverage(const Database& database, const SiteIndex& sites, NodeId pum
   const CoverageQuery query = parse_coverage_query(parameters, sites);
   const std::set<NodeId> ids = select_controllers(database, sites, pump_id, query);
   Json controllers = Json::array();
+  std::size_t interval_count = 0;
   for (const NodeId id : ids) {
-    if (controllers.size() == query.max_controller_count) break;
+    if (controllers.size() == query.max_controller_count || interval_count >= kMaxPageIntervalCount)
+      break;
     Json intervals = Json::array();
     for (const StoredInterval& interval : load_coverage(database, id)) {
       if (is_interval_selected(id, interval, sites, query))
         intervals.push_back(encode_interval(interval, pump_id));
     }
+    interval_count += intervals.size();
     controllers.push_back({{"controller", id},
                            {"site", sites.get_site_name(id)},
                            {"intervals", std::move(intervals)}});
   }
   return {{"time_us", client::to_microseconds(get_system_time())},
           {"pump", pump_id},
-          {"has_more", ids.size() > query.max_controller_count},
+          {"has_more", ids.size() > controllers.size()},
           {"controllers", std::move(controllers)}};
 }
 
