@@ -135,7 +135,7 @@ Result<> count_controllers(const RequestSender& send_request, const Json& state,
         if (is_current) {
           controllers.add_confirmed(NodeId{id});
         } else {
-          controllers.add_unconfirmed({{NodeId{id}}, Reason::kUnreported, heard_at, pump_id});
+          controllers.add_unconfirmed({{NodeId{id}}, Reason::kUnknown, heard_at, pump_id});
         }
       }
     }
@@ -172,7 +172,7 @@ Result<> count_heard_devices(const RequestSender& send_request, const std::vecto
                  (reporter != kNoNode && !replaced_ids.contains(reporter))) {
         // A stolen pump may have invented any other id. A list that has replaced the reporter is
         // newer than the report, so it has every genuine one.
-        controllers.add_unconfirmed({{id}, Reason::kUnreported, std::nullopt, reporter});
+        controllers.add_unconfirmed({{id}, Reason::kUnknown, std::nullopt, reporter});
       }
     }
     first_id = page.at("next");

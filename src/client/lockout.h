@@ -22,7 +22,7 @@ struct UnconfirmedDevice : NamedDevice {
   enum class Reason : std::uint8_t {
     kNeverSeen,
     kOtherState,
-    kUnreported,  // A controller whose pump has sent no summary for this state.
+    kUnknown,  // A controller whose pump has sent no summary for this state.
     // Pumps only.
     kCounting,     // It has the state, but its summary is not complete yet.
     kUnreachable,  // It may hold an order that this pump lacks.
@@ -30,7 +30,7 @@ struct UnconfirmedDevice : NamedDevice {
   };
 
   Reason reason{};
-  /// The last time that the device was heard, or with kUnreported its pump.
+  /// The last time that the device was heard, or with kUnknown its pump.
   std::optional<Timestamp> last_seen_at;
   /// Of a controller: the pump that heard it last, or else the one in the site list.
   NodeId pump_id{};

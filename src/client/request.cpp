@@ -23,6 +23,8 @@ const char* get_error_code(SendError error) {
       return "identity_cloned";
     case SendError::kInvalidValveCommand:
       return kBadRequest;
+    case SendError::kVersionConflict:
+      return kVersionConflict;
     case SendError::kOutcomeUnknown:
       return "outcome_unknown";
     case SendError::kStorageFailure:

@@ -25,6 +25,7 @@ inline constexpr const char* kBadRequest = "bad_request";
 inline constexpr const char* kLimitExceeded = "limit_exceeded";
 inline constexpr const char* kStorageFailure = "storage_failure";
 inline constexpr const char* kSuperseded = "superseded";
+inline constexpr const char* kVersionConflict = "version_conflict";
 
 /// The fields of one request. Every method throws RequestFailure on bad input. T is bool,
 /// std::uint64_t, seconds, std::string, ByteVector, NodeId, MessageId or BootId.

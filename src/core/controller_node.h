@@ -30,14 +30,10 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   /// Neighbours prefer a relay with a solar panel to one that would drain its battery.
   void set_solar(bool is_solar) { get_power_supply().is_solar = is_solar; }
   /// A host whose flash can be copied calls it before run_timers(). `id` must stay the same across
-  /// restarts and change with each restore, so that the pump repeats no open that may have run.
+  /// restarts and change with each restore.
   void set_disk_copy_id(std::uint32_t id) { get_transport().set_disk_copy_id(id); }
   /// Until set_disk_copy_id(), that of the flash's previous boot.
   std::uint32_t get_disk_copy_id() const { return get_transport().get_disk_copy_id(); }
-  /// A host whose flash can be rolled back without a change of the copy id calls it before
-  /// run_timers(). `id` is not 0, and stays the same across a restart only if no rollback can have
-  /// happened. After a change, the pump repeats no open that an earlier boot may have run.
-  void set_mount_id(std::uint32_t id) { get_transport().set_mount_id(id); }
   /// True once a pump has named readings from another disk of this controller.
   bool has_orphan_ranges() { return get_transport().has_orphan_ranges(); }
   /// True once a pump has shown, in this boot, that the flash is a replacement or was rolled back.
@@ -53,6 +49,7 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   std::optional<Instant> get_valve_close_time() const {
     return get_transport().get_valve().get_close_time();
   }
+  ValveVersion get_valve_version() const { return get_transport().get_valve().get_version(); }
 };
 
 }  // namespace fieldmesh

@@ -39,7 +39,7 @@ constexpr PumpTime get_successor(PumpTime time) { return PumpTime{to_underlying(
 /// A controller's boot clock, rounded down.
 using Uptime = std::chrono::duration<std::uint32_t>;
 
-/// Selects the consumer at the destination. All kinds share one stream.
+/// Selects the consumer at the destination. A controller's kinds share one stream.
 enum class MessageKind : std::uint8_t {
   kApplication = 0,
   kValve = 1,
@@ -76,6 +76,7 @@ enum class SendError : std::uint8_t {
   kIdentityCloned,
   /// The write failed and could not be undone, so a later boot may find the message and deliver it.
   kOutcomeUnknown,
+  kVersionConflict,
 };
 
 std::string_view describe_send_error(SendError error);

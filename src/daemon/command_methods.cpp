@@ -1,5 +1,6 @@
 #include "daemon/command_methods.h"
 
+#include "daemon/valve_condition.h"
 #include "station/valve_json.h"
 
 namespace fieldmesh::daemon {
@@ -49,13 +50,15 @@ std::optional<Json> CommandMethods::execute_method(const std::string& method, Re
   if (method == "valve_close") return send_valve_command(request, kCloseCommand);
   if (method == "valve_cancel") return cancel_valve_commands(request);
   if (method == "valve_status") return get_valve_status(request);
+  if (method == "version_token") return read_version_token(request);
   if (method == "request_status") return check_request_id(request);
   return std::nullopt;
 }
 
 Json CommandMethods::complete_result(const std::string& method, const Json& result) const {
   if (method != "valve_cancel") return result;
-  const Json valve = encode_valve(result.at("controller"), std::nullopt);
+  const Json valve = encode_valve(result.at("controller"),
+                                  client::parse_message_id(result.value("message_id", "")));
   return result.contains("duplicate") ? mark_duplicate(valve) : valve;
 }
 
@@ -100,6 +103,8 @@ Json CommandMethods::send_valve_command(Request& request, ValveCommand command,
   const auto controller = request.take_required<NodeId>("controller");
   const std::string request_id = take_request_id(request);
   const CommandOrigin origin = take_command_origin(request);
+  OpenOrigin open_origin;
+  take_valve_condition(request, command, open_origin);
   request.reject_unknown_fields();
   const bool is_close = command.action == ValveAction::kClose;
   if (const auto first = is_close ? find_close_request(request_id) : find_request(request_id)) {
@@ -119,18 +124,18 @@ Json CommandMethods::send_valve_command(Request& request, ValveCommand command,
       deduct_wait(origin, command);
     }
   }
-  const auto id = node_.stage_valve_command(controller, command, request_id);
+  // Another pump may have closed the valve during the wait.
+  if (origin.issued_at) {
+    open_origin.wait_time =
+        std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - *origin.issued_at);
+  }
+  const auto id = node_.stage_valve_command(controller, command, request_id, open_origin);
   if (!id) throw RequestFailure(id.error());
   if (!is_close) order_.record_command(controller, CommandOrder::Kind::kOpen, origin);
   if (!is_close && unstored_close_ids_.contains(controller)) {
     node_.get_staged_commands().await_commit([this, controller](bool is_stored) {
       if (is_stored) unstored_close_ids_.erase(controller);
     });
-  }
-  // Another pump may have closed the valve during the wait.
-  if (origin.issued_at) {
-    node_.get_staged_commands().set_last_wait_time(
-        std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - *origin.issued_at));
   }
   return encode_new_command(node_.get_staged_commands().get_last_command());
 }
@@ -161,8 +166,7 @@ std::optional<Command> CommandMethods::find_close_request(const std::string& req
 
 Json CommandMethods::encode_new_command(const Command& command) const {
   Json result = station::encode_valve_status(command);
-  result["controller_seen"] =
-      std::ranges::count(node_.list_controllers(), command.destination, &ControllerStatus::id) > 0;
+  result["controller_seen"] = node_.has_heard_controller(command.destination);
   return result;
 }
 
@@ -190,8 +194,7 @@ void CommandMethods::store_restore_closes() {
 
 bool CommandMethods::is_known_closed(NodeId controller) const {
   try {
-    return infer_commanded_state(store_, controller, station::get_system_time()).position ==
-           ValvePosition::kClosed;
+    return is_closed_by_commands(store_, controller);
   } catch (const StoreError&) {
     return false;
   }
@@ -201,24 +204,33 @@ Json CommandMethods::cancel_valve_commands(Request& request) {
   const auto controller = request.take_required<NodeId>("controller");
   const std::string request_id = take_request_id(request);
   const CommandOrigin origin = take_command_origin(request);
+  const auto command_id = request.take_optional<MessageId>("message_id");
   request.reject_unknown_fields();
+  Json result{{"controller", controller}};
+  if (command_id) result["message_id"] = client::format_message_id(*command_id);
   const Retry retry = find_retry(request_id);
-  if (retry.cancelled_controller == controller) return mark_duplicate({{"controller", controller}});
+  if (retry.cancelled_controller == controller) return mark_duplicate(result);
   if (retry.command || retry.cancelled_controller) throw make_id_conflict(request_id);
+  // However late it is, a cancel that names its command can withdraw no other.
+  if (command_id) {
+    if (const auto staged = node_.stage_valve_cancel(controller, request_id, command_id); !staged)
+      throw RequestFailure(staged.error());
+    return result;
+  }
   order_.check_cancel(controller, origin);
   const bool may_withdraw_later_close =
       origin.issued_at &&
       order_.has_later_command(controller, CommandOrder::Kind::kClose, origin) &&
       may_have_queued_valve_command(controller);
   order_.record_command(controller, CommandOrder::Kind::kCancel, origin);
-  if (const auto result = node_.stage_valve_cancel(controller, request_id); !result) {
-    throw RequestFailure(result.error());
+  if (const auto staged = node_.stage_valve_cancel(controller, request_id); !staged) {
+    throw RequestFailure(staged.error());
   }
   if (may_withdraw_later_close) {
     if (const auto id = node_.stage_valve_command(controller, kCloseCommand); !id)
       throw RequestFailure(id.error());
   }
-  return {{"controller", controller}};
+  return result;
 }
 
 bool CommandMethods::may_have_queued_valve_command(NodeId controller) {
@@ -247,11 +259,20 @@ Json CommandMethods::encode_valve(NodeId controller, std::optional<MessageId> id
                command && command->kind == MessageKind::kValve) {
       commands.push_back(station::encode_valve_status(*command));
     }
-    return {{"valve_state", station::encode_valve_state(node_.get_valve_state(controller))},
-            {"commands", commands}};
+    const ValveState state = node_.get_valve_state(controller);
+    ValveToken token = node_.make_valve_token();
+    token.version = state.version;
+    Json valve_state = station::encode_valve_state(state);
+    valve_state["version_token"] = format_valve_token(token);
+    return {{"valve_state", valve_state}, {"commands", commands}};
   } catch (const station::DatabaseError& error) {
     throw RequestFailure(kStorageFailure, error.what());
   }
+}
+
+Json CommandMethods::read_version_token(const Request& request) const {
+  request.reject_unknown_fields();
+  return {{"version_token", format_valve_token(node_.make_valve_token())}};
 }
 
 Json CommandMethods::check_request_id(Request& request) {

@@ -44,6 +44,7 @@ class CommandMethods {
                           std::optional<std::uint64_t> expires_us = {});
   Json cancel_valve_commands(Request& request);
   Json get_valve_status(Request& request) const;
+  Json read_version_token(const Request& request) const;
   Json check_request_id(Request& request);
 
   Retry find_retry(const std::string& request_id);

@@ -6,7 +6,7 @@
 #include "daemon/host_clock.h"
 #include "daemon/inbox_archive.h"
 #include "daemon/tag_archive_file.h"
-#include "host/host_boot.h"
+#include "station/valve_json.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -24,7 +24,6 @@ class ControllerRole final : public NodeRole {
         archive_(context.directory.get_inbox_archive_path(), node_),
         range_file_(context.directory.get_cursor_range_path()) {
     node_.set_solar(is_solar);
-    node_.set_mount_id(read_mount_id(directory_.get_flash_path()));
     // An image with another copy id has replaced the one of the previous boot, perhaps in place.
     const bool is_replaced =
         node_.has_lost_tail() ||
@@ -98,7 +97,9 @@ class ControllerRole final : public NodeRole {
     const Instant now = clock_.get_time();
     const std::chrono::duration<double> remaining =
         std::max(node_.get_valve_close_time().value_or(now), now) - now;
-    return Json{{"open", remaining > 0s}, {"remaining_s", remaining.count()}};
+    return Json{{"open", remaining > 0s},
+                {"remaining_s", remaining.count()},
+                {"version", station::format_valve_version(node_.get_valve_version())}};
   }
 
   Json set_battery(Request& request) {

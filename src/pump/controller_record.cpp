@@ -8,7 +8,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kVersion = 7;
+constexpr std::uint8_t kVersion = 8;
 /// The stored value of ControllerRecord::is_valve_in_doubt with `is_doubt_from_boot`.
 constexpr std::uint8_t kBootDoubt = 2;
 
@@ -144,11 +144,11 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
   append_bytes(bytes, row);
   append_reading_state(record, row);
   append_loss_doubts(record.losses, row);
-  append_bytes(encode_integer<4>(record.mount_id), row);
   append_bytes(encode_pump_time(record.losses.unheard_change_at), row);
   append_bytes(encode_integer<1>(record.losses.may_be_rolled_back), row);
   append_id_set(record.losses.lost_loan_ids, row);
   append_loss_evidence(record.losses, row);
+  append_bytes(encode_valve_observation(record.valve), row);
   return row;
 }
 
@@ -186,7 +186,7 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
   }
   record.losses.is_migrated = version < 4;
   if (version >= 4) read_loss_doubts(reader, record.losses);
-  if (version >= 5) record.mount_id = reader.read_u32();
+  if (version >= 5 && version <= 7) reader.read_u32();  // An unused mount id.
   if (version >= 6) {
     record.losses.unheard_change_at = read_pump_time(reader);
     record.losses.may_be_rolled_back = reader.read_u8() != 0;
@@ -195,6 +195,7 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
   // An earlier version has not stored why it awaits an audit.
   record.losses.has_unaudited_loss = record.losses.awaits_audit();
   if (version >= 7) read_loss_evidence(reader, record.losses);
+  if (version >= 8) record.valve = read_valve_observation(reader);
   if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +
                              std::to_string(to_underlying(row.id)) +

@@ -8,6 +8,7 @@
 #include "pump/clone_detector.h"
 #include "pump/loss_account.h"
 #include "pump/pump_store.h"
+#include "pump/valve_observation.h"
 
 namespace fieldmesh {
 
@@ -45,7 +46,8 @@ struct ControllerRecord {
   DiskGeneration disk_generation{};
   /// False from a restore until the next handshake. `keys` must not be used meanwhile.
   bool has_session = true;
-  /// Since the last contact, a lost disk or another pump may have opened the valve.
+  ValveObservation valve;
+  /// Since that observation, a lost disk or another pump may have opened the valve.
   bool is_valve_in_doubt = false;
   /// The only cause of `is_valve_in_doubt` is a boot of the pump, which may have been a rollback.
   bool is_doubt_from_boot = false;
@@ -60,8 +62,6 @@ struct ControllerRecord {
   /// The messages that are stored as MessageKind::kUnordered.
   MessageRangeSet unordered_ranges;
   LossAccount losses;
-  /// The latest StreamControl::mount_id.
-  std::uint32_t mount_id = 0;
 };
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record);

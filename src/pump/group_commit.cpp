@@ -110,10 +110,15 @@ GroupCommit::CommandUpdate* GroupCommit::stage_command(NodeId destination, Messa
 
 void GroupCommit::stage_valve_report(NodeId source, ByteView payload) {
   const auto report = parse_valve_report(payload);
-  if (!report) return;
+  // A disk proves only what has happened.
+  if (!report || !report->is_applied()) return;
   stage_valve_outcome(source, report->command_id, report->outcome);
-  // It is from a lost disk or another pump, or is a close that the disk has refused.
-  if (!command_updates_.contains({source, report->command_id})) record_valve_conflict(source);
+  valve_reports_[source].push_back(*report);
+}
+
+std::vector<ValveReport> GroupCommit::take_valve_reports(NodeId controller) {
+  auto entry = valve_reports_.extract(controller);
+  return entry ? std::move(entry.mapped()) : std::vector<ValveReport>{};
 }
 
 void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome) {
@@ -128,7 +133,6 @@ void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOut
       return;
     }
     const ValveOutcome next = advance_outcome(update->command.valve_outcome, outcome);
-    if (next != outcome) record_valve_conflict(destination);
     if (std::exchange(update->command.valve_outcome, next) == next) return;
     update->command.updated_at = wall_clock_.get_wall_time();
     update->is_reported |= !is_outcome_pending(next);
@@ -147,27 +151,25 @@ void GroupCommit::retry_deferred_updates() {
   for (const auto& [key, update] : std::exchange(deferred_updates_, {})) run_or_defer(key, update);
 }
 
-std::vector<ValveCommandStatus> GroupCommit::list_valve_statuses(NodeId controller) const {
-  std::vector<Command> commands = list_relevant_commands(store_, controller);
-  apply_staged_updates(commands);
-  std::vector<ValveCommandStatus> statuses(commands.size());
-  std::ranges::transform(commands, statuses.begin(), make_valve_status);
-  return statuses;
+std::optional<ValveCommandStatus> GroupCommit::find_valve_status(NodeId controller,
+                                                                 MessageId id) const {
+  const auto command = store_.find_command(controller, id);
+  if (!command || command->kind != MessageKind::kValve) return std::nullopt;
+  return get_staged_status(*command);
 }
 
-std::vector<Command> GroupCommit::list_unreported_commands(NodeId controller) const {
-  std::vector<Command> commands = store_.list_unreported_commands(controller);
-  apply_staged_updates(commands);
-  std::erase_if(commands,
-                [](const Command& command) { return !is_outcome_pending(command.valve_outcome); });
-  return commands;
-}
-
-void GroupCommit::apply_staged_updates(std::vector<Command>& commands) const {
-  for (Command& command : commands) {
-    const auto update = command_updates_.find({command.destination, command.id});
-    if (update != command_updates_.end()) command = update->second.command;
+std::optional<ValveCommandStatus> GroupCommit::find_last_effective_command(
+    NodeId controller) const {
+  for (const Command& command : list_relevant_commands(store_, controller)) {
+    const ValveCommandStatus status = get_staged_status(command);
+    if (!is_outcome_pending(status.outcome) && !is_without_effect(status.state)) return status;
   }
+  return std::nullopt;
+}
+
+ValveCommandStatus GroupCommit::get_staged_status(const Command& stored) const {
+  const auto update = command_updates_.find({stored.destination, stored.id});
+  return make_valve_status(update == command_updates_.end() ? stored : update->second.command);
 }
 
 void GroupCommit::schedule_commit() {

@@ -35,11 +35,8 @@ class GroupCommit {
   /// Of a message, it stores only the first of kRefused (never transmitted) and kUncertain. See
   /// advance_outcome().
   void stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome);
-  /// The stored commands of `controller` may not explain its valve's position. It is not stored.
-  void record_valve_conflict(NodeId controller) { valve_conflicts_.insert(controller); }
-  [[nodiscard]] bool take_valve_conflict(NodeId controller) {
-    return valve_conflicts_.erase(controller) > 0;
-  }
+  /// Returns the reports of applied commands that stage_message() has had since the last call.
+  [[nodiscard]] std::vector<ValveReport> take_valve_reports(NodeId controller);
   /// Discards the staged messages of revoked controllers. None of them has been acknowledged.
   void discard_revoked_messages();
 
@@ -49,10 +46,10 @@ class GroupCommit {
   std::vector<MessageRange> list_closed_ranges(NodeId source) const {
     return store_.list_closed_ranges(source);
   }
-  /// Those of list_relevant_commands(), with the staged updates.
-  std::vector<ValveCommandStatus> list_valve_statuses(NodeId controller) const;
-  /// As in PumpStore, with the staged updates.
-  std::vector<Command> list_unreported_commands(NodeId controller) const;
+  // These two include the staged updates.
+  std::optional<ValveCommandStatus> find_valve_status(NodeId controller, MessageId id) const;
+  /// Returns the newest valve command that is final and may have had an effect.
+  std::optional<ValveCommandStatus> find_last_effective_command(NodeId controller) const;
 
   /// When commit_writes() is due; kNever if nothing is staged.
   Instant get_deadline() const { return deadline_; }
@@ -78,7 +75,7 @@ class GroupCommit {
   /// Returns nullptr if this disk does not have the command.
   CommandUpdate* stage_command(NodeId destination, MessageId id);
   void stage_valve_report(NodeId source, ByteView payload);
-  void apply_staged_updates(std::vector<Command>& commands) const;
+  ValveCommandStatus get_staged_status(const Command& stored) const;
   void schedule_commit();
   /// Returns true if `commands` and `cancels` are stored.
   [[nodiscard]] bool commit_with_commands(const std::vector<Command>& commands,
@@ -105,7 +102,7 @@ class GroupCommit {
   std::map<CommandKey, CommandUpdate> command_updates_;
   std::multimap<CommandKey, std::function<void()>> deferred_updates_;
   Instant deferred_retry_at_{};
-  std::set<NodeId> valve_conflicts_;
+  std::map<NodeId, std::vector<ValveReport>> valve_reports_;
   InboxCursor last_cursor_;
   Instant deadline_ = kNever;
   bool has_failed_ = false;

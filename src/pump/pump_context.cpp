@@ -14,13 +14,13 @@ PumpContext::PumpContext(const TransportContext& context, WallClock& host_wall_c
     : TransportContext(context),
       wall_clock(host_wall_clock),
       demand(demand_meter),
-      timestamp_origin_(static_cast<std::uint32_t>(generate_u64())) {}
+      timestamp_origin_(generate_u64()) {}
 
 void PumpContext::start_stream() {
   const auto tick_count =
       static_cast<std::uint64_t>(wall_clock.get_wall_time().time_since_epoch() / kStreamTick);
   const std::uint64_t base =
-      std::max(tick_count << kStreamRandomBitCount, to_underlying(stream) + 1);
+      std::max(tick_count << kStreamRandomBitCount, to_underlying(get_valve_stream()) + 1);
   stream = StreamId{base + (generate_u64() >> (64 - kStreamRandomBitCount))};
 }
 
@@ -29,13 +29,24 @@ PumpTime PumpContext::get_pump_time() const {
 }
 
 std::uint32_t PumpContext::get_timestamp() const {
-  return timestamp_origin_ + static_cast<std::uint32_t>(clock.get_time().time_since_epoch() / 1ms);
+  return static_cast<std::uint32_t>(timestamp_origin_ + clock.get_time().time_since_epoch() / 1ms);
 }
 
-Segment PumpContext::seal_control(const SessionKeys& keys, const StreamControl& control) const {
-  DownHeader header{.type = SegmentType::kDownControl, .timestamp = get_timestamp()};
+std::uint64_t PumpContext::get_request_serial() const {
+  return timestamp_origin_ + clock.get_time().time_since_epoch().count();
+}
+
+std::optional<Instant> PumpContext::find_request_time(std::uint64_t serial) const {
+  const std::uint64_t tick_count = serial - timestamp_origin_;
+  if (tick_count > get_request_serial() - timestamp_origin_) return std::nullopt;
+  return Instant{Duration{tick_count}};
+}
+
+Segment PumpContext::seal_unnumbered(const SessionKeys& keys, SegmentType type,
+                                     ByteView payload) const {
+  DownHeader header{.type = type, .timestamp = get_timestamp()};
   entropy.fill_random(header.salt);
-  return seal_down_segment(crypto, keys, header, {}, encode_stream_control(control));
+  return seal_down_segment(crypto, keys, header, {}, payload);
 }
 
 }  // namespace fieldmesh

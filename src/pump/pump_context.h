@@ -15,12 +15,22 @@ struct PumpContext : TransportContext {
 
   /// Replaces `stream` with a greater id.
   void start_stream();
+  /// The stream of new valve command ids. No message is in it.
+  StreamId get_valve_stream() const { return StreamId{to_underlying(stream) + 1}; }
   /// Returns the generation of the controller records that this boot creates or finds restored.
   DiskGeneration get_boot_generation() const { return static_cast<DiskGeneration>(boot_stream); }
   PumpTime get_pump_time() const;
   /// Returns DownHeader::timestamp for the present.
   std::uint32_t get_timestamp() const;
-  Segment seal_control(const SessionKeys& keys, const StreamControl& control) const;
+  /// Returns ValveRequest::serial for the present.
+  std::uint64_t get_request_serial() const;
+  /// Returns the time of `serial`, or nullopt if it is not from this boot.
+  std::optional<Instant> find_request_time(std::uint64_t serial) const;
+  /// Seals a segment whose `type` has no message id.
+  Segment seal_unnumbered(const SessionKeys& keys, SegmentType type, ByteView payload) const;
+  Segment seal_control(const SessionKeys& keys, const StreamControl& control) const {
+    return seal_unnumbered(keys, SegmentType::kDownControl, encode_stream_control(control));
+  }
 
   WallClock& wall_clock;
   DemandMeter& demand;
@@ -34,7 +44,7 @@ struct PumpContext : TransportContext {
   MoveHistory move_history;
 
  private:
-  std::uint32_t timestamp_origin_;
+  std::uint64_t timestamp_origin_;
 };
 
 }  // namespace fieldmesh

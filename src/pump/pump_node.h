@@ -39,18 +39,27 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
   }
   /// As stage_message(). The PumpStore and make_valve_status() give the command's progress.
   [[nodiscard]] tl::expected<MessageId, SendError> stage_valve_command(
-      NodeId destination, const ValveCommand& command, std::string_view request_id = {}) {
-    return get_transport().stage_valve_command(destination, command, request_id);
+      NodeId destination, const ValveCommand& command, std::string_view request_id = {},
+      const OpenOrigin& origin = {}) {
+    return get_transport().stage_valve_command(destination, command, request_id, origin);
   }
+  /// Returns a token that covers each valve of this pump.
+  ValveToken make_valve_token() const { return get_transport().make_valve_token(); }
   CommandBatch& get_staged_commands() { return get_transport().get_staged_commands(); }
   /// Commits the staged commands before run_timers() would.
   void commit_commands() { get_transport().commit_commands(); }
-  /// Cancels the queued valve commands for `destination`. An open that may have arrived is followed
-  /// by a close, and a close that may have arrived stays queued. Except for that close, the cancel
-  /// has an effect only if CommandBatch::await_commit() says that it is stored, with `request_id`.
+  /// Cancels the queued valve commands for `destination`, or only `id`. An open that may have
+  /// arrived is followed by a close, and a close that may have arrived stays queued. Except for
+  /// that close, the cancel has an effect only if CommandBatch::await_commit() says that it is
+  /// stored, with `request_id`.
   [[nodiscard]] tl::expected<void, SendError> stage_valve_cancel(NodeId destination,
-                                                                 std::string_view request_id) {
-    return get_transport().stage_valve_cancel(destination, request_id);
+                                                                 std::string_view request_id,
+                                                                 std::optional<MessageId> id = {}) {
+    return get_transport().stage_valve_cancel(destination, request_id, id);
+  }
+  /// True if list_controllers() has `controller`.
+  bool has_heard_controller(NodeId controller) const {
+    return get_transport().has_heard_controller(controller);
   }
   /// Returns the controllers that have ever completed a handshake with this disk, ordered by id.
   std::vector<ControllerStatus> list_controllers() const {

@@ -27,16 +27,13 @@ void PumpSession::handle_departure() {
   sender_.fail_queued_commands();
   if (record_ && context_.revocations.is_revoked(controller_))
     receiver_.handle_revocation(*record_);
-  try_store_access([this] { valve_.handle_departure(); });  // The next state or boot repeats it.
+  valve_.handle_departure();
 }
 
 void PumpSession::record_valve_doubt() {
   if (record_ && record_->losses.release_transferable())
     writes_.stage_controller(controller_, *record_);
-  if (!record_ || (record_->is_valve_in_doubt && !record_->is_doubt_from_boot)) return;
-  record_->is_valve_in_doubt = true;
-  record_->is_doubt_from_boot = false;
-  writes_.stage_controller(controller_, *record_);
+  valve_.record_doubt();
 }
 
 void PumpSession::store_lost_loans(const std::set<NodeId>& ids) {
@@ -45,26 +42,21 @@ void PumpSession::store_lost_loans(const std::set<NodeId>& ids) {
 }
 
 void PumpSession::record_boot_doubt() {
-  if (!record_) return;
-  const bool has_released = record_->losses.release_transferable();
-  const bool was_in_doubt = std::exchange(record_->is_valve_in_doubt, true);
-  if (!was_in_doubt) record_->is_doubt_from_boot = true;
-  if (has_released || !was_in_doubt) writes_.stage_controller(controller_, *record_);
+  if (record_ && record_->losses.release_transferable())
+    writes_.stage_controller(controller_, *record_);
+  valve_.record_boot_doubt();
 }
 
-void PumpSession::clear_boot_doubt() {
-  if (!is_doubt_from_boot()) return;
-  record_->is_valve_in_doubt = record_->is_doubt_from_boot = false;
-  writes_.stage_controller(controller_, *record_);
-}
-
-bool PumpSession::take_owed_close() {
-  const bool has_failed_close = sender_.take_owed_close();
-  return std::exchange(is_close_owed_, false) || has_failed_close;
+bool PumpSession::accepts_valve_query() const {
+  if (has_session()) return true;
+  // A session of this pump's own controller is no audit, even if its first status was lost.
+  return has_keys() && record_->report.provisioned_pump_id != kNoNode &&
+         context_.revocations.resolve_pump(controller_, record_->report.provisioned_pump_id) ==
+             context_.identity.get_id();
 }
 
 void PumpSession::handle_restore() {
-  sender_.handle_restore(record_.has_value());
+  sender_.handle_restore();
   record_valve_doubt();
   if (!record_) return;
   record_->disk_generation = context_.get_boot_generation();
@@ -96,7 +88,6 @@ void PumpSession::start_handshake(const SessionHello& hello, bool is_durable) {
                            request.anchor,
                            take_prefix<Bytes<4>>(state.digest),
                            record.disk_generation,
-                           sender_.has_queued_open(),
                            record.is_doubt_from_boot};
   const auto response =
       respond_to_hello(context_.crypto, context_.entropy, context_.identity, hello, offer);
@@ -135,7 +126,6 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   if (!payload) return false;
   const bool is_newest = header.counter > record_->highest_counter;
   if (is_newest) record_contact(header, state);
-  if (record_->is_valve_in_doubt) valve_.require_statement();
 
   // A probe or a retry of a stored message suggests lost receipts. A control segment is routed
   // with more care.
@@ -146,12 +136,11 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
     receiver_.handle_message(header, id.sequence, *payload, *record_);
   } else if (header.type == SegmentType::kPingReply) {
     handle_ping_reply(header, *payload);
+  } else if (header.type == SegmentType::kValveStatus) {
+    handle_valve_status(header, *payload, state);
   } else {
-    handle_control(header, id, *payload);
+    handle_control(header, *payload, state);
   }
-  // Under an earlier state, the controller may yet move to a pump that opens its valve.
-  if (valve_.take_confirmation() && state.digest == context_.revocations.get_state().digest)
-    record_->is_valve_in_doubt = record_->is_doubt_from_boot = false;
   if (!header.has_message_id()) return true;
   if (header.type != SegmentType::kKeepalive || id != record_->position) is_receipt_due_ = true;
   return true;
@@ -178,7 +167,7 @@ void PumpSession::queue_hello_reply(ReplyQueue& replies) {
   if (!handshake_->is_offer_durable) return;
   handshake_->is_reply_due = false;
   handshake_->replied_at = context_.clock.get_time();
-  replies.push_segment(controller_, handshake_->response.reply, sender_.get_queued_count() > 0);
+  replies.push_segment(controller_, handshake_->response.reply, get_queued_count() > 0);
 }
 
 void PumpSession::queue_replies(ReplyQueue& replies) {
@@ -206,17 +195,11 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
                                                     context_.demand.get_feedback()}));
   }
   is_status_due_ = is_receipt_due_ = is_receipt_loss_suspected_ = false;
-  // A session of this pump's own controller is no audit, even if its first status was lost.
-  const bool has_lost_status =
-      has_keys() && record_->is_valve_in_doubt && record_->report.provisioned_pump_id != kNoNode &&
-      context_.revocations.resolve_pump(controller_, record_->report.provisioned_pump_id) ==
-          context_.identity.get_id();
   // The ReplyQueue keeps only one control segment for each controller.
-  control.is_valve_query = (has_session() || has_lost_status) && valve_.take_query(replies);
   control.backfill_answer = take_backfill_answer();
   control.disk = std::exchange(rolled_back_disk_, std::nullopt);
   if (!control.disk) add_orphan_query(control);
-  if (control.status || control.is_valve_query || control.backfill_answer || control.disk) {
+  if (control.status || control.backfill_answer || control.disk) {
     replies.push_segment(controller_, context_.seal_control(record_->keys, control));
   }
 }
@@ -263,7 +246,7 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
   record_->highest_counter = report_counter_ = request_counter_ = 0;
   unanswered_backfill_.reset();
   sender_.start_session(context_.clock.get_time() - handshake_->replied_at);
-  valve_.start_session();
+  valve_.start_session(context_.clock.get_time() - handshake_->replied_at);
   receiver_.start_session(*record_);
   handshake_.reset();
   return payload;
@@ -279,37 +262,27 @@ void PumpSession::record_contact(const UpHeader& header, const RevocationState& 
   sender_.reset_backoff();
 }
 
-void PumpSession::handle_control(const UpHeader& header, MessageId id, ByteView payload) {
+void PumpSession::handle_control(const UpHeader& header, ByteView payload,
+                                 const RevocationState& state) {
   const auto control = parse_stream_control(payload);
   if (!control) return;
-  const bool is_newest = header.counter == record_->highest_counter;
-  if (const DiskState& known = record_->losses.disk;
-      control->disk && known.id != DiskId{} &&
-      (known.id != control->disk->id || known.copy_id != control->disk->copy_id)) {
-    sender_.handle_disk_change();
-  }
   if (control->report) record_report(*control->report, header.counter);
-  if (control->disk && control->report && control->status) {
-    const std::uint32_t known_id = std::exchange(record_->mount_id, control->mount_id);
-    if (known_id != 0 && known_id != control->mount_id)
-      sender_.handle_mount_change(control->status->time);
-    sender_.confirm_disk();
-  }
-  if (control->close_id) sender_.confirm_close(*control->close_id);
   if (control->status) {
     record_->is_backfill_only = false;
-    valve_.handle_status(*control->status, sender_.has_valve_command());
     sender_.handle_status(*control->status, header.counter, *record_);
     writes_.stage_controller(controller_, *record_);
   }
+  if (control->closed_valve_version)
+    valve_.handle_closed_version(*control->closed_valve_version, header.counter, state.digest);
   handle_stream_control(*control, header.counter);
-  // At or past the head, the pump has every earlier report and none that is newer than the
-  // statement.
-  const MessageId head = control->request ? control->request->first : id;
-  if (control->valve_statement && is_newest && head != MessageId{} &&
-      head.stream == record_->position.stream && head <= record_->position)
-    is_close_owed_ |=
-        valve_.handle_statement(*control->valve_statement, sender_.has_valve_command());
+}
+
+void PumpSession::handle_valve_status(const UpHeader& header, ByteView payload,
+                                      const RevocationState& state) {
+  const auto status = parse_status_payload(payload);
+  if (!status) return;
+  record_->is_backfill_only = false;
+  valve_.handle_status(*status, header.counter, state.digest);
 }
 
 void PumpSession::handle_stream_control(const StreamControl& control, std::uint16_t counter) {
@@ -378,14 +351,8 @@ void PumpSession::record_report(const DeviceReport& report, std::uint16_t counte
   if (record_->clones.record_boot(report.boot_id, record_->report.boot_id)) {
     record_->cloned_at = record_->reported_at;
     cloned_until_ = context_.clock.get_time() + kCloneHoldTime;
-    sender_.withdraw_opens();
+    valve_.get_sender().withdraw_opens();
   }
-  // A boot increments the count, unless that is at its maximum or the write fails.
-  const DeviceReport& previous = record_->report;
-  if (report.boot_id != previous.boot_id && report.boot_count <= previous.boot_count)
-    sender_.handle_disk_change();
-  // This disk may be an image from before a session in which another controller disk ran an open.
-  if (previous.boot_id == 0) sender_.handle_disk_change(context_.boot_stream);
   record_->report = report;
   writes_.stage_controller(controller_, *record_);
 }

@@ -7,7 +7,7 @@
 #include "pump/command_sender.h"
 #include "pump/reading_receiver.h"
 #include "pump/reply_queue.h"
-#include "pump/valve_reconciler.h"
+#include "pump/valve_session.h"
 
 namespace fieldmesh {
 
@@ -61,20 +61,20 @@ class PumpSession {
   void record_valve_doubt();
   /// The pump has started, perhaps from an image that lacks later commands.
   void record_boot_doubt();
-  /// Requires that no open from an earlier boot can still be running.
-  void clear_boot_doubt();
-  bool is_doubt_from_boot() const { return record_ && record_->is_doubt_from_boot; }
-  bool is_valve_in_doubt() const { return record_ && record_->is_valve_in_doubt; }
-  /// True if queue_replies() must be called also without a contact.
-  bool needs_valve_query_retry() const { return is_valve_in_doubt() && valve_.needs_query_retry(); }
-  /// True, once, if the caller must queue a close.
-  [[nodiscard]] bool take_owed_close();
+  /// True if the controller would answer a ValveRequest under the keys of get_record().
+  bool accepts_valve_query() const;
+  ValveSession& get_valve() { return valve_; }
+  const ValveSession& get_valve() const { return valve_; }
+  /// Counts the messages and the valve commands.
+  std::size_t get_queued_count() const {
+    return sender_.get_queued_count() + valve_.get_sender().get_queued_count();
+  }
   CommandSender& get_sender() { return sender_; }
   const CommandSender& get_sender() const { return sender_; }
   /// The latest one, or nullptr.
   const PingResult* get_ping_result() const { return ping_result_.get(); }
   /// True if the session holds nothing that was authenticated or accepted from a client.
-  bool is_unused() const { return !record_ && !handshake_ && sender_.get_queued_count() == 0; }
+  bool is_unused() const { return !record_ && !handshake_ && get_queued_count() == 0; }
   /// True if several devices have run the identity within kCloneHoldTime, by either clock.
   bool is_cloned() const;
 
@@ -124,8 +124,8 @@ class PumpSession {
   MessageId get_expected_id(const UpHeader& header) const;
   std::optional<Payload> open_segment(const UpBinding& binding, ByteView segment);
   void record_contact(const UpHeader& header, const RevocationState& state);
-  /// `id` is the one that the segment is bound to.
-  void handle_control(const UpHeader& header, MessageId id, ByteView payload);
+  void handle_control(const UpHeader& header, ByteView payload, const RevocationState& state);
+  void handle_valve_status(const UpHeader& header, ByteView payload, const RevocationState& state);
   void handle_stream_control(const StreamControl& control, std::uint16_t counter);
   std::optional<BackfillAnswer> take_backfill_answer();
   /// Adds the first range that the controller has yet to store in its OrphanLedger.
@@ -145,14 +145,13 @@ class PumpSession {
   std::vector<EarlyMessage> early_messages_;
   ReadingReceiver receiver_;
   CommandSender sender_;
-  ValveReconciler valve_{context_, writes_, controller_};
+  ValveSession valve_{context_, writes_, controller_, record_};
   Instant cloned_until_{};
   Instant next_orphan_query_at_{};
   std::unique_ptr<PingResult> ping_result_;
   /// UpHeader::counter of the latest report.
   std::uint16_t report_counter_ = 0;
   unsigned solicitation_count_ = 0;
-  bool is_close_owed_ = false;
   bool is_receipt_due_ = false;
   /// StreamControl::accepts_receipt of the latest request, which an earlier boot may have taken.
   bool request_accepts_receipt_ = true;

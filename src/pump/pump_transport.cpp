@@ -4,19 +4,6 @@
 #include <tuple>
 
 namespace fieldmesh {
-namespace {
-
-/// Each controller that the pump has heard can queue this many commands, even if those for dead
-/// controllers have reached kMaxQueuedCommandCount.
-constexpr std::size_t kReservedCommandCount = 8;
-constexpr Duration kQueryRetryPollInterval = 1s;
-
-bool is_close_command(MessageKind kind, ByteView payload) {
-  const auto valve = kind == MessageKind::kValve ? parse_valve_command(payload) : std::nullopt;
-  return valve && valve->action == ValveAction::kClose;
-}
-
-}  // namespace
 
 PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
                              WallClock& wall_clock)
@@ -24,24 +11,13 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
       context_(context, wall_clock, demand_),
       store_(store),
       writes_(context_, store, wall_clock),
-      new_commands_(context_.clock, writes_),
       replies_(context_) {
   for (const ControllerRow& row : store.load_controllers()) {
     const ControllerRecord record = parse_controller_row(row);
     get_or_create_session(row.id).restore_record(record);
     context_.stream = std::max(context_.stream, record.command_position.stream);
   }
-  for (const Command& command : store.load_queued_commands()) {
-    PumpSession& session = get_or_create_session(command.destination);
-    // Only an open is held back while the record of a first session cannot be stored.
-    const bool is_open =
-        command.kind == MessageKind::kValve && !is_close_command(command.kind, command.payload);
-    session.get_sender().restore_command(command, session.get_record() || !is_open);
-    schedule_sender(command.destination, Instant{});
-    context_.stream = std::max(context_.stream, command.id.stream);
-  }
-  context_.start_stream();
-  context_.boot_stream = context_.stream;
+  commands_.restore_commands(store);
   handle_state_change();
   // No boot can tell whether its file system was rolled back to an image.
   for (auto& [controller, session] : sessions_) {
@@ -90,13 +66,14 @@ void PumpTransport::handle_state_change() {
   fail_outdated_messages();
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
+    session.get_valve().handle_state_change();
     const bool is_moved = is_moved_away(controller);
     const bool has_missed_table = context_.revocations.may_have_missed_move(
         previous_table, controller, get_assumed_pump(controller));
     if (is_moved || has_missed_table || context_.revocations.has_lost_orders())
       session.record_valve_doubt();
     // A borrower may have closed the valve since.
-    if (has_missed_table) session.get_sender().withdraw_opens();
+    if (has_missed_table) session.get_valve().get_sender().withdraw_opens();
     // At the start, send_due_commands() judges an unheard controller, after set_listed_pumps().
     const bool is_deferred = recent_states_.size() == 1 && has_queued_command(controller) &&
                              get_provisioned_pump(controller) == kNoNode;
@@ -105,7 +82,7 @@ void PumpTransport::handle_state_change() {
     if ((is_moved || is_revoked) && (!is_deferred || (is_revoked && session.get_record())))
       session.handle_departure();
     audits_.restart_timeout(controller);
-    schedule_sender(controller, context_.clock.get_time());
+    commands_.schedule_session(controller);
   }
   disk_losses_.check_controllers();
   valve_doubt_check_at_ = earlier_opens_end_at_;
@@ -114,7 +91,7 @@ void PumpTransport::handle_state_change() {
 void PumpTransport::clear_revoked_valve_doubts() {
   valve_doubt_check_at_ = kNever;
   for (auto& [controller, session] : sessions_) {
-    if (context_.revocations.is_revoked(controller)) session.clear_boot_doubt();
+    if (context_.revocations.is_revoked(controller)) session.get_valve().clear_boot_doubt();
   }
 }
 
@@ -133,14 +110,13 @@ void PumpTransport::fail_outdated_messages() {
         !loans_.has_moved_since_stored_table(controller, get_assumed_pump(controller)))
       continue;
     session.get_sender().fail_restored_messages();
-    schedule_sender(controller, Instant{});
+    commands_.schedule_session(controller);
   }
 }
 
 void PumpTransport::run_timers() {
-  if (query_retry_at_ <= context_.clock.get_time()) retry_valve_queries();
   if (valve_doubt_check_at_ <= context_.clock.get_time()) clear_revoked_valve_doubts();
-  if (new_commands_.get_deadline() <= context_.clock.get_time()) commit_commands();
+  if (commands_.get_commit_deadline() <= context_.clock.get_time()) commit_commands();
   if (writes_.get_deadline() <= context_.clock.get_time()) std::ignore = writes_.commit_writes();
   // Each attempt to commit moves the deadline.
   const Instant deadline = writes_.get_deadline();
@@ -149,7 +125,7 @@ void PumpTransport::run_timers() {
   quarantine_.run_timers();
   summaries_.run_timers();
   audits_.run_timers();
-  send_due_commands();
+  commands_.send_due_commands();
   replies_.send_replies();
 }
 
@@ -165,64 +141,16 @@ void PumpTransport::queue_replies() {
   });
 }
 
-void PumpTransport::retry_valve_queries() {
-  std::erase_if(query_retry_ids_, [this](NodeId controller) {
-    return !sessions_.at(controller).needs_valve_query_retry();
-  });
-  unanswered_.insert(query_retry_ids_.begin(), query_retry_ids_.end());
-  query_retry_at_ =
-      query_retry_ids_.empty() ? kNever : context_.clock.get_time() + kQueryRetryPollInterval;
-}
-
 Instant PumpTransport::get_deadline() const {
-  Instant deadline = std::min({writes_.get_deadline(), new_commands_.get_deadline(),
-                               quarantine_.get_deadline(), summaries_.get_deadline(),
-                               audits_.get_deadline(), valve_doubt_check_at_, query_retry_at_});
+  Instant deadline =
+      std::min({writes_.get_deadline(), commands_.get_commit_deadline(), quarantine_.get_deadline(),
+                summaries_.get_deadline(), audits_.get_deadline(), valve_doubt_check_at_});
   if (replies_.has_receipts()) {
     deadline = std::min(deadline, context_.clock.get_time() + kGroupCommitDelay);
   }
   if (!context_.network.has_segment_capacity()) return deadline;
   if (replies_.has_segments()) return Instant{};
-  return schedule_.empty() ? deadline : std::min(deadline, schedule_.begin()->first);
-}
-
-tl::expected<MessageId, SendError> PumpTransport::stage_valve_command(NodeId destination,
-                                                                      const ValveCommand& command,
-                                                                      std::string_view request_id) {
-  if (!command.is_valid()) return tl::unexpected(SendError::kInvalidValveCommand);
-  const auto session = sessions_.find(destination);
-  if (command.action == ValveAction::kOpen && session != sessions_.end() &&
-      session->second.is_cloned()) {
-    return tl::unexpected(SendError::kIdentityCloned);
-  }
-  ValveCommand tagged = command;
-  if (!request_id.empty()) {
-    // Neither an open's id nor one that another pump has used must stop a close.
-    const Digest hash =
-        command.action == ValveAction::kOpen
-            ? context_.crypto.compute_hash(
-                  {to_bytes("fieldmesh/1/request-tag"), to_bytes(request_id)})
-            : context_.crypto.compute_hash({to_bytes("fieldmesh/1/close-tag"),
-                                            encode_node_id(context_.identity.get_id()),
-                                            to_bytes(request_id)});
-    tagged.request_tag = RequestTag{Reader(hash).read_u64()};
-  }
-  return stage_command(destination, MessageKind::kValve, encode_valve_command(tagged), request_id);
-}
-
-tl::expected<void, SendError> PumpTransport::stage_valve_cancel(NodeId destination,
-                                                                std::string_view request_id) {
-  if (new_commands_.count_commands(destination) > 0 || new_commands_.has_cancel(destination))
-    commit_commands();
-  const auto session = sessions_.find(destination);
-  CommandSender::CancelPlan plan;
-  if (session != sessions_.end()) plan = session->second.get_sender().plan_cancel();
-  if (plan.needs_close) {
-    if (const auto id = stage_valve_command(destination, kCloseCommand); !id)
-      return tl::unexpected(id.error());
-  }
-  new_commands_.add_cancel({destination, std::string(request_id)}, plan.cancelled_commands);
-  return {};
+  return std::min(deadline, commands_.get_send_deadline());
 }
 
 MessageState PumpTransport::get_message_state(NodeId destination, MessageId id) const {
@@ -230,10 +158,9 @@ MessageState PumpTransport::get_message_state(NodeId destination, MessageId id) 
   return command ? command->state : MessageState::kUnknown;
 }
 
-std::size_t PumpTransport::get_queued_count() const {
-  std::size_t count = 0;
-  for (const auto& [id, session] : sessions_) count += session.get_sender().get_queued_count();
-  return count;
+bool PumpTransport::has_heard_controller(NodeId controller) const {
+  const auto session = sessions_.find(controller);
+  return session != sessions_.end() && session->second.get_record();
 }
 
 std::vector<ControllerStatus> PumpTransport::list_controllers() const {
@@ -248,7 +175,7 @@ std::vector<ControllerStatus> PumpTransport::list_controllers() const {
         .has_current_key = record->state_digest == context_.revocations.get_state().digest,
         .is_revoked = context_.revocations.is_revoked(id),
         .is_moved_away = is_moved_away(id),
-        .queued_command_count = session.get_sender().get_queued_count()};
+        .queued_command_count = session.get_queued_count()};
     if (record->battery_percent <= 100) status.battery_percent = record->battery_percent;
     controllers.push_back(status);
   }
@@ -289,9 +216,10 @@ NodeId PumpTransport::get_assumed_pump(NodeId controller) const {
 ValveState PumpTransport::get_valve_state(NodeId controller) const {
   if (is_moved_away(controller)) return {ValvePosition::kUnknown};
   const auto session = sessions_.find(controller);
-  const bool is_in_doubt = session != sessions_.end() && session->second.is_valve_in_doubt();
+  const ControllerRecord* record =
+      has_heard_controller(controller) ? &*session->second.get_record() : nullptr;
   return infer_valve_state(store_, controller, context_.revocations.is_revoked(controller),
-                           context_.wall_clock.get_wall_time(), is_in_doubt);
+                           context_.wall_clock.get_wall_time(), record);
 }
 
 bool PumpTransport::is_moved_away(NodeId controller) const {
@@ -330,85 +258,29 @@ PumpSession& PumpTransport::get_or_create_session(NodeId controller) {
   return sessions_.try_emplace(controller, context_, writes_, controller).first->second;
 }
 
-tl::expected<MessageId, SendError> PumpTransport::stage_command(NodeId destination,
-                                                                MessageKind kind, ByteView payload,
-                                                                std::string_view request_id) {
-  if (const auto checked = context_.check_message(destination, payload); !checked) {
-    return tl::unexpected(checked.error());
-  }
-  if (is_moved_away(destination)) return tl::unexpected(SendError::kInvalidDestination);
-  // The limits below count only committed commands.
-  if (is_near_limit(destination)) commit_commands();
-  // A full queue still takes one close for each controller that may have an open valve.
-  const auto session = sessions_.find(destination);
-  const bool is_exempt =
-      is_close_command(kind, payload) &&
-      (session == sessions_.end() || !session->second.get_sender().ends_with_close());
-  const bool has_reserve = session != sessions_.end() && session->second.get_record() &&
-                           session->second.get_sender().get_queued_count() < kReservedCommandCount;
-  if (!is_exempt && !has_reserve && get_queued_count() >= kMaxQueuedCommandCount) {
-    return tl::unexpected(SendError::kOutboxFull);
-  }
-  CommandSender& sender = get_or_create_session(destination).get_sender();
-  if (!is_exempt && sender.get_queued_count() >= kMaxQueuedCommandsPerController) {
-    return tl::unexpected(SendError::kOutboxFull);
-  }
-  MessageId id = sender.get_next_id();
-  id.sequence = id.sequence + new_commands_.count_commands(destination);
-  const WallTime now = context_.wall_clock.get_wall_time();
-  const Command command{.destination = destination,
-                        .id = id,
-                        .kind = kind,
-                        .payload = Payload(payload),
-                        .created_at = now,
-                        .request_id = std::string(request_id),
-                        .updated_at = now,
-                        .accepted_at = context_.clock.get_time()};
-  if (kind == MessageKind::kApplication) loans_.store_table_version();
-  new_commands_.add_command(command);
-  return id;
+CommandPolicy PumpTransport::make_command_policy() {
+  return {.is_moved_away = [this](NodeId id) { return is_moved_away(id); },
+          .is_unheard_foreign =
+              [this](NodeId id) {
+                return get_provisioned_pump(id) == kNoNode &&
+                       (is_moved_away(id) || context_.is_either_revoked(id));
+              },
+          .get_access =
+              [this](NodeId id) {
+                return quarantine_.blocks_payloads(id) ? CommandAccess::kNone : CommandAccess::kAll;
+              },
+          .prepare_message = [this] { loans_.store_table_version(); }};
 }
 
 bool PumpTransport::has_queued_command(NodeId controller) const {
   const auto session = sessions_.find(controller);
-  return session != sessions_.end() && session->second.get_sender().get_queued_count() > 0;
+  return session != sessions_.end() && session->second.get_queued_count() > 0;
 }
 
 bool PumpTransport::is_refill_owed(NodeId controller) const {
   const auto& record = sessions_.at(controller).get_record();
   return record && record->losses.awaits_audit() && is_moved_away(controller) &&
          !context_.is_either_revoked(controller);
-}
-
-bool PumpTransport::is_near_limit(NodeId destination) const {
-  const auto session = sessions_.find(destination);
-  return new_commands_.size() > 0 &&
-         (get_queued_count() + new_commands_.size() >= kMaxQueuedCommandCount ||
-          (session != sessions_.end() && session->second.get_sender().get_queued_count() +
-                                                 new_commands_.count_commands(destination) >=
-                                             kMaxQueuedCommandsPerController));
-}
-
-bool PumpTransport::commit_commands() {
-  const auto [commands, cancels, is_stored] = new_commands_.commit_commands();
-  for (const CancelRequest& cancel : cancels) {
-    const auto session = sessions_.find(cancel.destination);
-    if (!is_stored || session == sessions_.end()) continue;
-    session->second.get_sender().cancel_valve_commands();
-    schedule_sender(cancel.destination, context_.clock.get_time());
-  }
-  for (const Command& command : commands) {
-    if (!is_stored && !is_close_command(command.kind, command.payload)) continue;
-    PumpSession& session = get_or_create_session(command.destination);
-    // A restart of the pump is no handover: a loan since the last statement is a further doubt.
-    const bool may_precede_handover =
-        !session.get_record() || (session.is_valve_in_doubt() && !session.is_doubt_from_boot());
-    session.get_sender().enqueue_command(command, may_precede_handover);
-    schedule_sender(command.destination, context_.clock.get_time());
-  }
-  // A failed write may have reached the disk, or a backup of it, so its ids must not be used again.
-  if (!is_stored) context_.start_stream();
-  return is_stored;
 }
 
 tl::expected<MessageId, SendError> PumpTransport::commit_command(
@@ -432,9 +304,8 @@ void PumpTransport::handle_hello(NodeId origin, const SessionHello& hello) {
 
 void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header,
                                            ByteView segment) {
-  if (new_commands_.has_cancel(origin)) commit_commands();  // Its plan requires an unchanged queue.
+  commands_.prepare_contact(origin);
   const auto session = sessions_.find(origin);
-  const bool had_record = session != sessions_.end() && session->second.get_record();
   const NodeId known_pump_id = get_provisioned_pump(origin);
   bool is_state_known = false;
   for (const RevocationState& state : recent_states_) {
@@ -446,16 +317,10 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
     try_store_access([&] { is_opened = session->second.handle_segment(header, segment, state); });
     if (is_opened) {
       unanswered_.insert(origin);
-      // After a restart, a missing record must prove that no open was transmitted.
-      if (!had_record && has_queued_command(origin) && !writes_.commit_writes() &&
-          !writes_.is_committed(origin)) {
-        session->second.get_sender().withdraw_opens();
-      }
       if (get_provisioned_pump(origin) != known_pump_id) apply_loans(origin, session->second);
-      reconcile_commands(origin, session->second);
       disk_losses_.handle_contact(session->second);
       audits_.restart_timeout(origin);
-      return schedule_sender(origin, context_.clock.get_time());
+      return commands_.handle_contact(session->second);
     }
   }
   // A state that the pump has never held is transient, and says nothing about the session.
@@ -469,23 +334,9 @@ void PumpTransport::apply_loans(NodeId controller, PumpSession& session) {
     session.handle_departure();
   } else if (const auto stream =
                  loans_.find_renewal_stream(controller, get_provisioned_pump(controller))) {
-    session.get_sender().withdraw_opens(*stream);  // The lender may have closed the valve since.
+    // The lender may have closed the valve since.
+    session.get_valve().get_sender().withdraw_opens(*stream);
   }
-}
-
-void PumpTransport::reconcile_commands(NodeId controller, PumpSession& session) {
-  if (session.get_sender().take_stream_closure()) {
-    commit_commands();
-    context_.start_stream();
-  }
-  if (session.needs_valve_query_retry()) {
-    query_retry_ids_.insert(controller);
-    query_retry_at_ =
-        std::min(query_retry_at_, context_.clock.get_time() + kQueryRetryPollInterval);
-  }
-  // A staged open would replace the close, which must not withdraw it.
-  if (session.take_owed_close() && !new_commands_.has_valve_command(controller))
-    std::ignore = stage_valve_command(controller, kCloseCommand);
 }
 
 void PumpTransport::handle_quarantined_segment(NodeId origin, ByteView segment) {
@@ -516,44 +367,6 @@ ConfirmationTable PumpTransport::build_confirmation_table() const {
                        is_confirmed ? std::nullopt : std::optional(controller.last_seen_at));
   }
   return table;
-}
-
-void PumpTransport::send_due_commands() {
-  const Instant now = context_.clock.get_time();
-  while (!schedule_.empty() && schedule_.begin()->first <= now &&
-         context_.network.has_segment_capacity()) {
-    const NodeId controller = schedule_.begin()->second;
-    PumpSession& session = sessions_.at(controller);
-    if (new_commands_.has_cancel(controller)) {
-      commit_commands();
-    } else if (get_provisioned_pump(controller) == kNoNode &&
-               (is_moved_away(controller) || context_.is_either_revoked(controller))) {
-      session.handle_departure();
-      schedule_sender(controller, kNever);
-    } else if (!quarantine_.blocks_payloads(controller) &&
-               context_.network.is_reachable(controller)) {
-      if (session.has_session()) {
-        session.get_sender().send_next_segment(*session.get_record());
-        schedule_sender(controller, now);
-      } else {
-        std::ignore = context_.network.send_segment(
-            controller, Bytes<1>{to_underlying(SegmentType::kSolicitation)},
-            SegmentPriority::kExpedited);
-        schedule_sender(controller, now + session.take_solicitation_interval());
-      }
-    } else {
-      schedule_sender(controller, now + kReachabilityPollInterval);
-    }
-  }
-}
-
-void PumpTransport::schedule_sender(NodeId controller, Instant earliest) {
-  if (const auto entry = schedule_entries_.extract(controller)) schedule_.erase(entry.mapped());
-  const PumpSession& session = sessions_.at(controller);
-  const Instant deadline = std::max(session.get_sender().get_deadline(), earliest);
-  if (deadline != kNever) {
-    schedule_entries_[controller] = schedule_.emplace(deadline, controller);
-  }
 }
 
 }  // namespace fieldmesh

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "pump/audit_requester.h"
-#include "pump/command_batch.h"
+#include "pump/command_dispatcher.h"
 #include "pump/disk_loss_tracker.h"
 #include "pump/loan_tracker.h"
 #include "pump/pump_session.h"
@@ -69,25 +69,34 @@ class PumpTransport {
   [[nodiscard]] tl::expected<MessageId, SendError> stage_message(NodeId destination,
                                                                  ByteView payload,
                                                                  std::string_view request_id = {}) {
-    return stage_command(destination, MessageKind::kApplication, payload, request_id);
+    return commands_.stage_message(destination, payload, request_id);
   }
   [[nodiscard]] tl::expected<MessageId, SendError> send_valve_command(
-      NodeId destination, const ValveCommand& command, std::string_view request_id = {}) {
-    return commit_command(stage_valve_command(destination, command, request_id));
+      NodeId destination, const ValveCommand& command, std::string_view request_id = {},
+      const OpenOrigin& origin = {}) {
+    return commit_command(stage_valve_command(destination, command, request_id, origin));
   }
   [[nodiscard]] tl::expected<MessageId, SendError> stage_valve_command(
-      NodeId destination, const ValveCommand& command, std::string_view request_id = {});
-  CommandBatch& get_staged_commands() { return new_commands_; }
+      NodeId destination, const ValveCommand& command, std::string_view request_id = {},
+      const OpenOrigin& origin = {}) {
+    return commands_.stage_valve_command(destination, command, request_id, origin);
+  }
+  CommandBatch& get_staged_commands() { return commands_.get_staged_commands(); }
   /// Returns false if the commit has failed.
-  bool commit_commands();
+  bool commit_commands() { return commands_.commit_commands(); }
   [[nodiscard]] tl::expected<void, SendError> stage_valve_cancel(NodeId destination,
-                                                                 std::string_view request_id = {});
+                                                                 std::string_view request_id = {},
+                                                                 std::optional<MessageId> id = {}) {
+    return commands_.stage_valve_cancel(destination, request_id, id);
+  }
+  ValveToken make_valve_token() const { return commands_.make_valve_token(); }
+  bool has_heard_controller(NodeId controller) const;
   MessageState get_message_state(NodeId destination, MessageId id) const;
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
     return store_.read_inbox(cursor);
   }
   InboxCursor get_last_inbox_cursor() const { return store_.get_last_inbox_cursor(); }
-  std::size_t get_queued_count() const;
+  std::size_t get_queued_count() const { return commands_.get_queued_count(); }
   std::vector<ControllerStatus> list_controllers() const;
   bool is_moved_away(NodeId controller) const;
   ValveState get_valve_state(NodeId controller) const;
@@ -99,16 +108,12 @@ class PumpTransport {
 
  private:
   PumpSession& get_or_create_session(NodeId controller);
-  [[nodiscard]] tl::expected<MessageId, SendError> stage_command(NodeId destination,
-                                                                 MessageKind kind, ByteView payload,
-                                                                 std::string_view request_id);
+  CommandPolicy make_command_policy();
   [[nodiscard]] tl::expected<MessageId, SendError> commit_command(
       tl::expected<MessageId, SendError> staged_id);
   bool has_queued_command(NodeId controller) const;
   /// See AuditRequester. `controller` has a session.
   bool is_refill_owed(NodeId controller) const;
-  /// True if the staged commands fill the queue of `destination` or that of the pump.
-  bool is_near_limit(NodeId destination) const;
   void handle_hello(NodeId origin, const SessionHello& hello);
   void handle_session_segment(NodeId origin, const UpHeader& header, ByteView segment);
   /// Returns the pump in the identity of `controller`, or kNoNode before its first DeviceReport.
@@ -127,24 +132,17 @@ class PumpTransport {
   void fail_outdated_messages();
   /// A revoked controller states no position. Requires that `earlier_opens_end_at_` has passed.
   void clear_revoked_valve_doubts();
-  /// Repairs what the last segment of `controller` has shown about its commands.
-  void reconcile_commands(NodeId controller, PumpSession& session);
   /// Uses `segment` only as evidence of its origin's state.
   void handle_quarantined_segment(NodeId origin, ByteView segment);
   std::set<NodeId> list_controller_ids(bool includes_moved) const;
   ConfirmationTable build_confirmation_table() const;
   /// Answers the controllers whose writes are durable. The others get only their handshakes.
   void queue_replies();
-  void retry_valve_queries();
-  void send_due_commands();
-  /// Puts `controller` in the schedule, no earlier than `earliest`, if it has a segment to send.
-  void schedule_sender(NodeId controller, Instant earliest);
 
   DemandMeter demand_;
   PumpContext context_;
   PumpStore& store_;
   GroupCommit writes_;
-  CommandBatch new_commands_;
   ReplyQueue replies_;
   Quarantine quarantine_{
       context_, [this](bool includes_moved) { return list_controller_ids(includes_moved); }};
@@ -155,6 +153,7 @@ class PumpTransport {
       [this] { return build_confirmation_table(); },
       {store_.load_heard_devices(), std::bind_front(&GroupCommit::stage_heard_device, &writes_)}};
   std::map<NodeId, PumpSession> sessions_;
+  CommandDispatcher commands_{context_, writes_, sessions_, make_command_policy()};
   std::map<NodeId, NodeId> listed_pumps_;
   std::map<NodeId, NodeId> latest_listed_pumps_;
   DiskLossTracker disk_losses_{context_, writes_, quarantine_, sessions_, listed_pumps_};
@@ -162,17 +161,11 @@ class PumpTransport {
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.
   std::set<NodeId> unanswered_;
-  /// The sessions for which PumpSession::needs_valve_query_retry() was true.
-  std::set<NodeId> query_retry_ids_;
-  Instant query_retry_at_ = kNever;
   Instant last_commit_deadline_ = kNever;
   /// When each open from an earlier boot has ended. The margin covers its delivery and clock drift.
   Instant earlier_opens_end_at_ = context_.clock.get_time() + kMaxValveDuration + 5min;
   /// The time of the next clear_revoked_valve_doubts().
   Instant valve_doubt_check_at_ = kNever;
-  /// The deadline of each CommandSender, ordered by time and indexed by controller.
-  std::multimap<Instant, NodeId> schedule_;
-  std::map<NodeId, std::multimap<Instant, NodeId>::iterator> schedule_entries_;
 };
 
 }  // namespace fieldmesh

@@ -25,10 +25,6 @@ class ReplyQueue {
   [[nodiscard]] bool try_reserve_optional_status() {
     return optional_statuses_.try_consume_token(context_.clock.get_time());
   }
-  /// True if a StreamControl::is_valve_query may be sent; see kValveQueryRate.
-  [[nodiscard]] bool try_reserve_valve_query() {
-    return valve_queries_.try_consume_token(context_.clock.get_time());
-  }
   bool is_full() const;
   bool has_segments() const { return !segments_.empty(); }
   bool has_receipts() const { return !receipts_.empty(); }
@@ -49,7 +45,6 @@ class ReplyQueue {
   std::deque<Reply> segments_;
   std::map<NodeId, Receipt> receipts_;
   RateLimiter<kOptionalStatusRate> optional_statuses_;
-  RateLimiter<kValveQueryRate> valve_queries_;
 };
 
 }  // namespace fieldmesh

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "pump/controller_record.h"
-
 namespace fieldmesh {
 namespace {
 
@@ -16,15 +14,35 @@ constexpr auto kMaxSilence = 2 * kMaxReadingIntervalWithoutKeepalive + 8s;
 /// True if the wall clock has read `time` before `now`, so that the time since then is unknown.
 bool has_stepped_back(WallTime time, WallTime now) { return time > now + kMaxClockCorrection; }
 
-/// `status` is final, and may have had an effect.
-ValveState infer_effect(const ValveCommandStatus& status, WallTime now) {
-  if (status.outcome == ValveOutcome::kUnreported) return {ValvePosition::kUnknown};
-  if (status.command.action != ValveAction::kOpen || status.outcome != ValveOutcome::kApplied)
-    return {};
-  const WallTime closes_at =
-      std::min(status.updated_at, status.expires_at) + status.command.duration;
-  const bool is_overdue = now > closes_at + kMaxReportDelay;
-  return {is_overdue ? ValvePosition::kUnknown : ValvePosition::kOpen, closes_at, is_overdue};
+/// `command` is final, and may have had an effect.
+bool may_hold_valve_open(const Command& command) {
+  const ValveOutcome outcome = command.valve_outcome;
+  const bool is_open = make_valve_status(command).command.action == ValveAction::kOpen;
+  return outcome == ValveOutcome::kUnknown ||
+         (is_open && (outcome == ValveOutcome::kApplied || outcome == ValveOutcome::kLateApplied));
+}
+
+ValveState infer_observed_state(const ControllerRecord& record, bool is_revoked, WallTime now) {
+  const ValveObservation& observation = record.valve;
+  const auto& opening = observation.opening;
+  ValveState state{.position = ValvePosition::kUnknown};
+  // After a step back, the end of an opening may have passed. A revoked controller reports none.
+  state.is_overdue =
+      opening && !is_revoked &&
+      (now > opening->closes_at + kMaxReportDelay || has_stepped_back(record.last_seen_at, now));
+  if (observation.version != ValveVersion{}) state.observed_at = observation.observed_at;
+  // A lost disk or another pump may have held a later command, such as a longer open.
+  if (record.is_valve_in_doubt) return state;
+  if (observation.version != ValveVersion{}) state.version = observation.version;
+  // Only this pump can open the valve of a controller that it hears.
+  if (!opening) state.observed_at = std::max(observation.observed_at, record.last_seen_at);
+  if (opening) state.closes_at = opening->closes_at;
+  // An order that this pump lacks may have moved a silent controller.
+  const bool is_unknown =
+      is_revoked ? opening.has_value() : std::chrono::abs(now - record.last_seen_at) >= kMaxSilence;
+  if (!is_unknown && !state.is_overdue)
+    state.position = opening ? ValvePosition::kOpen : ValvePosition::kClosed;
+  return state;
 }
 
 bool has_final_effect(const Command& command) {
@@ -45,43 +63,44 @@ std::vector<Command> list_relevant_commands(const PumpStore& store, NodeId contr
   }
 }
 
-// The newest pending command gives the position, but ends no wait for a confirmation.
-ValveState infer_commanded_state(const PumpStore& store, NodeId controller, WallTime now) {
-  std::optional<ValvePosition> pending_position;
-  bool is_command_overdue = false;
-  ValveState confirmed;
-  for (const Command& command : list_relevant_commands(store, controller)) {
-    const ValveCommandStatus status = make_valve_status(command);
-    if (has_final_effect(command)) confirmed = infer_effect(status, now);
-    if (!is_outcome_pending(status.outcome)) continue;
-    const bool is_open = status.command.action == ValveAction::kOpen;
-    if (!pending_position)
-      pending_position = is_open ? ValvePosition::kOpening : ValvePosition::kClosing;
-    is_command_overdue |= now > status.expires_at || has_stepped_back(status.created_at, now);
-  }
-  if (!pending_position) return confirmed;
-  return {.position = *pending_position, .is_overdue = is_command_overdue || confirmed.is_overdue};
+bool is_closed_by_commands(const PumpStore& store, NodeId controller) {
+  return std::ranges::none_of(
+      list_relevant_commands(store, controller), [](const Command& command) {
+        return is_outcome_pending(command.valve_outcome) || may_hold_valve_open(command);
+      });
 }
 
 ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
-                             WallTime now, bool has_unstored_doubt) {
-  const ValveState state = infer_commanded_state(store, controller, now);
-  if (state.position == ValvePosition::kOpening || state.position == ValvePosition::kClosing)
-    return is_revoked ? ValveState{ValvePosition::kUnknown} : state;
-  const auto row = store.find_controller(controller);
-  const ControllerRecord record = row ? parse_controller_row(*row) : ControllerRecord{};
-  // After a step back, the end of an opening may have passed.
-  const bool is_overdue =
-      !is_revoked &&
-      (state.is_overdue || (state.closes_at && has_stepped_back(record.last_seen_at, now)));
-  // A lost disk or another pump may have held a later command, such as a longer open.
-  if (has_unstored_doubt || !row || record.is_valve_in_doubt)
-    return {.position = ValvePosition::kUnknown, .is_overdue = is_overdue};
-  // An order that this pump lacks may have moved a silent controller. A revoked one takes no
-  // command, and reports no end of an opening.
-  const bool is_unknown = is_revoked ? state.position != ValvePosition::kClosed
-                                     : std::chrono::abs(now - record.last_seen_at) >= kMaxSilence;
-  return is_unknown ? ValveState{ValvePosition::kUnknown, state.closes_at, is_overdue} : state;
+                             WallTime now, const ControllerRecord* live_record) {
+  // A commit between the two reads then makes the record the newer one.
+  const std::vector<Command> commands = list_relevant_commands(store, controller);
+  ControllerRecord stored_record{.is_valve_in_doubt = true};
+  if (const auto row = live_record ? std::nullopt : store.find_controller(controller))
+    stored_record = parse_controller_row(*row);
+  const ControllerRecord& record = live_record ? *live_record : stored_record;
+  ValveState state = infer_observed_state(record, is_revoked, now);
+
+  // A disk that refuses readings commits a command without its controller's record. A record of
+  // version 0.3.0 has no observation.
+  const bool may_lag = !live_record || record.valve.version == ValveVersion{};
+  if (may_lag && state.position == ValvePosition::kClosed && !commands.empty() &&
+      may_hold_valve_open(commands.back()) &&
+      (commands.back().valve_outcome == ValveOutcome::kApplied ||
+       record.valve.version == ValveVersion{})) {
+    state.position = ValvePosition::kUnknown;
+  }
+  // The newest pending command gives the position, but ends no wait for a confirmation.
+  for (std::size_t index = commands.size(); index-- > 0;) {
+    const Command& command = commands[index];
+    if (!is_outcome_pending(command.valve_outcome)) continue;
+    if (is_revoked) return {.position = ValvePosition::kUnknown, .observed_at = state.observed_at};
+    const ValveCommandStatus status = make_valve_status(command);
+    const bool is_open = status.command.action == ValveAction::kOpen;
+    state.position = is_open ? ValvePosition::kOpening : ValvePosition::kClosing;
+    state.closes_at.reset();
+    state.is_overdue |= now > status.expires_at || has_stepped_back(status.created_at, now);
+  }
+  return state;
 }
 
 }  // namespace fieldmesh

@@ -1,6 +1,7 @@
-// What a pump can tell about a valve now, from its commands and the controller's reports.
+// What a pump can tell about a valve now, from its last observation and its pending commands.
 #pragma once
 
+#include "pump/controller_record.h"
 #include "pump/valve_status.h"
 
 namespace fieldmesh {
@@ -14,16 +15,20 @@ struct ValveState {
   std::optional<WallTime> closes_at;
   /// The controller has not confirmed a command, or the end of an opening, in time.
   bool is_overdue = false;
+  /// Empty while the observation is in doubt.
+  std::optional<ValveVersion> version;
+  /// When the pump had the last evidence of the controller's position.
+  std::optional<WallTime> observed_at;
 };
 
 /// Returns the valve commands, newest first, back to the last final one that may have had an
 /// effect.
 std::vector<Command> list_relevant_commands(const PumpStore& store, NodeId controller);
-/// Assumes that `store` has every command that the controller has received.
-ValveState infer_commanded_state(const PumpStore& store, NodeId controller, WallTime now);
-/// `is_revoked` means that the controller will send no more reports. `has_unstored_doubt` means
-/// that the stored ControllerRecord::is_valve_in_doubt may be outdated.
+/// True if no command in `store` is pending or may hold the valve open.
+bool is_closed_by_commands(const PumpStore& store, NodeId controller);
+/// `is_revoked` means that the controller will send nothing more. `live_record` is the pump's own,
+/// which is newer than the stored one; another process has none.
 ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
-                             WallTime now, bool has_unstored_doubt = false);
+                             WallTime now, const ControllerRecord* live_record = nullptr);
 
 }  // namespace fieldmesh

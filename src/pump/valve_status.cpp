@@ -1,24 +1,49 @@
 #include "pump/valve_status.h"
 
+#include <algorithm>
 #include <array>
 
 namespace fieldmesh {
 namespace {
 
+struct LateOutcome {
+  ValveOutcome stored;
+  ValveOutcome reported;
+};
+
+constexpr std::array<LateOutcome, 4> kLateOutcomes{{
+    {ValveOutcome::kLateApplied, ValveOutcome::kApplied},
+    {ValveOutcome::kLateElapsed, ValveOutcome::kElapsed},
+    {ValveOutcome::kLateInterrupted, ValveOutcome::kInterrupted},
+    {ValveOutcome::kLateAbandoned, ValveOutcome::kAbandoned},
+}};
+
 /// Requires a final `outcome`.
 ValveCommandState get_final_state(ValveOutcome outcome) {
-  if (outcome == ValveOutcome::kExpired) return ValveCommandState::kExpired;
-  if (outcome == ValveOutcome::kRefused) return ValveCommandState::kRefused;
-  if (outcome == ValveOutcome::kCancelled) return ValveCommandState::kCancelled;
-  if (outcome == ValveOutcome::kDuplicate) return ValveCommandState::kDuplicate;
-  if (outcome == ValveOutcome::kUnreported || outcome == ValveOutcome::kUnreportedClosed)
-    return ValveCommandState::kUnknown;
-  return ValveCommandState::kApplied;
+  switch (outcome) {
+    case ValveOutcome::kApplied:
+    case ValveOutcome::kElapsed:
+    case ValveOutcome::kInterrupted:
+    case ValveOutcome::kAbandoned:
+      return ValveCommandState::kApplied;
+    case ValveOutcome::kExpired:
+      return ValveCommandState::kExpired;
+    case ValveOutcome::kRefused:
+      return ValveCommandState::kRefused;
+    case ValveOutcome::kCancelled:
+    case ValveOutcome::kVersionConflict:
+    case ValveOutcome::kPrecedesBoot:
+    case ValveOutcome::kPrecedesOtherPump:
+      return ValveCommandState::kCancelled;
+    case ValveOutcome::kDuplicate:
+      return ValveCommandState::kDuplicate;
+    default:
+      return ValveCommandState::kUnknown;
+  }
 }
 
 ValveCommandState get_command_state(const Command& command) {
   if (!is_outcome_pending(command.valve_outcome)) return get_final_state(command.valve_outcome);
-  // The report of a failed message may still arrive. ValveReconciler ends the wait.
   return command.state == MessageState::kAcknowledged ? ValveCommandState::kStored
                                                       : ValveCommandState::kQueued;
 }
@@ -36,20 +61,19 @@ bool is_without_effect(ValveCommandState state) {
          state == ValveCommandState::kCancelled || state == ValveCommandState::kDuplicate;
 }
 
+ValveOutcome get_late_outcome(ValveOutcome outcome) {
+  const auto* late = std::ranges::find(kLateOutcomes, outcome, &LateOutcome::stored);
+  return late == kLateOutcomes.end() ? ValveOutcome::kNone : late->reported;
+}
+
 ValveOutcome advance_outcome(ValveOutcome current, ValveOutcome reported) {
-  if (current == ValveOutcome::kNone) return reported;
-  if (current == ValveOutcome::kUncertain)
-    return is_without_effect(get_final_state(reported)) ? ValveOutcome::kUnreported : reported;
-  // A restart has kept the controller from saving that it had queued the first report.
-  if (current == ValveOutcome::kApplied && reported == ValveOutcome::kUnreportedClosed)
-    return ValveOutcome::kInterrupted;
-  const bool ends_opening =
-      current == ValveOutcome::kApplied &&
-      (reported == ValveOutcome::kElapsed || reported == ValveOutcome::kInterrupted ||
-       reported == ValveOutcome::kAbandoned);
-  const bool proves_closure =
-      current == ValveOutcome::kUnreported && reported == ValveOutcome::kUnreportedClosed;
-  return ends_opening || proves_closure ? reported : current;
+  if (is_outcome_pending(current)) return reported;
+  if (current == ValveOutcome::kApplied) return is_end_of_opening(reported) ? reported : current;
+  const auto* late = std::ranges::find(kLateOutcomes, reported, &LateOutcome::reported);
+  const bool accepts_late = current == ValveOutcome::kUnknown ||
+                            current == ValveOutcome::kUnknownClosed ||
+                            current == ValveOutcome::kLateApplied;
+  return accepts_late && late != kLateOutcomes.end() ? late->stored : current;
 }
 
 ValveCommandStatus make_valve_status(const Command& command) {

@@ -8,14 +8,14 @@
 namespace fieldmesh {
 
 enum class ValveCommandState : std::uint8_t {
-  kQueued,     // In the pump's outbox. It may have arrived if only the acknowledgement is missing.
-  kStored,     // In the controller's inbox; its report has not arrived.
+  kQueued,     // In the pump's queue. It may have run if only the answer is missing.
+  kStored,     // Version 0.3.0 has delivered it, and its report has not arrived.
   kApplied,    // The controller opened or closed the valve.
-  kExpired,    // It reached the controller too late and had no effect.
-  kRefused,    // The controller rejected it, or it was never sent and no longer can be.
-  kCancelled,  // A client or a later close withdrew it, and it had no effect.
-  kDuplicate,  // Its request id had been handled under an earlier disk of the pump.
-  kUnknown,    // It may have arrived, but the controller can no longer say so.
+  kExpired,    // It has not run before its expiry or the pump's restart, and never will.
+  kRefused,    // It was never sent, and no longer can be.
+  kCancelled,  // It has not run, and never will. The outcome gives the reason.
+  kDuplicate,  // Its request id had been handled under another disk or pump.
+  kUnknown,    // It may have run, but the controller can no longer say so.
 };
 
 /// A close never expires. It is overdue after this time.
@@ -28,6 +28,8 @@ bool is_without_effect(ValveCommandState state);
 constexpr bool is_outcome_pending(ValveOutcome outcome) {
   return outcome == ValveOutcome::kNone || outcome == ValveOutcome::kUncertain;
 }
+/// Returns the outcome that has followed ValveOutcome::kUnknown, or kNone.
+ValveOutcome get_late_outcome(ValveOutcome outcome);
 /// Returns the outcome of a command that had `current` when the pump learned `reported`. This
 /// defines the allowed transitions: a final state and the end of an opening never change.
 ValveOutcome advance_outcome(ValveOutcome current, ValveOutcome reported);
@@ -36,7 +38,7 @@ struct ValveCommandStatus {
   MessageId id;
   ValveCommand command;
   ValveCommandState state = ValveCommandState::kQueued;
-  /// The controller's last report. For an applied open it also says how the opening ended.
+  /// It also gives the reason for kCancelled, and how the opening of an applied open ended.
   ValveOutcome outcome = ValveOutcome::kNone;
   WallTime created_at{};
   WallTime expires_at{};

@@ -20,12 +20,13 @@ bool MessageStoreModel::apply_action(MessageStore& store, Action action, std::si
     case Action::kOpenStream:
       if (marks.full()) marks.erase(marks.begin());
       marks.push_back({{StreamId{inbox.size() << 8U | size}, to_sequence(size)}});
+      next_id = marks[marks.size() - 1];
       return store.save_inbox_marks(marks);
     case Action::kReceive: {
       MessageId& mark = marks[marks.size() - 1];
       const auto payload = make_payload(inbox.size(), size);
-      inbox.push_back({size, mark});
-      mark.sequence = to_sequence(to_underlying(mark.sequence) + 1);
+      inbox.push_back({size, std::exchange(next_id, {next_id.stream, next_id.sequence + 1})});
+      if (inbox.back().get_kind() != MessageKind::kValve) mark = next_id;
       store.release_inbox(store.get_last_inbox_cursor());
       return store.append_inbox(kModelPump, inbox.back().id, inbox.back().get_kind(), payload);
     }

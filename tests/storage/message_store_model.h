@@ -57,6 +57,8 @@ struct MessageStoreModel {
   std::size_t first_queued = 0;
   std::vector<Received> inbox;
   InboxMarks marks;
+  /// That of the next received message. A valve message takes one too, but moves no mark.
+  MessageId next_id;
   ValveRecord valve_record;
 };
 

@@ -90,20 +90,6 @@ TEST_F(MoveTest, ControllerObeysOnlyItsCurrentPump) {
   EXPECT_TRUE(controller.is_valve_open);
 }
 
-TEST_F(MoveTest, CommandWhoseReportWentToAnotherPumpBecomesUnknown) {
-  path.settings.drop_filter = [](const Datagram& datagram) {
-    return drop_upward(datagram) && datagram.has_type(SegmentType::kUpValve);
-  };
-  const MessageId id = pump.transport->send_valve_command(kControllerId, kCloseCommand).value();
-  run_for(1s);
-  assign_pumps({{kPumpId, kNewPumpId}});
-  run_for(2min);
-  assign_pumps({});
-  run_for(2min);
-  EXPECT_EQ(make_valve_status(pump.disk.pump_store.find_command(kControllerId, id).value()).state,
-            ValveCommandState::kUnknown);
-}
-
 TEST_F(MoveTest, PumpFailsCommandsForAMovedControllerUntilItReturns) {
   pump.send_messages(1);
   assign_pumps({{kControllerId, kNewPumpId}});

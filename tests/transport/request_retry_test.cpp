@@ -277,13 +277,6 @@ TEST_F(RequestRetryTest, CloseThatRanWithoutBeingStoredDoesNotRunAgain) {
   }
 }
 
-TEST_F(RequestRetryTest, KnownIssueOldestOfFiveUnstoredClosesRunsAgain) {
-  apply_closes_and_erase_pump_disk(5);
-  send_close("0");
-  run_for(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(controller.is_valve_open), "is_valve_open");
-}
-
 TEST_F(RequestRetryTest, UnstoredCloseIsNoDuplicateOfItselfAfterARestart) {
   fill_inbox();
   const MessageId id = send_close("a");
@@ -308,19 +301,6 @@ TEST_F(RequestRetryTest, AnyNumberOfQueuedClosesIsAppliedAfterARestartOfThePump)
     run_for(2min);
     for (const MessageId id : ids) EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
   }
-}
-
-TEST_F(RequestRetryTest, DuplicateCloseDoesNotReplaceThatOfACancel) {
-  open_after_forgotten_close();
-  path.settings.drop_filter = drop_upward;
-  open_valve(2h);
-  run_for(1s);
-  send_close("a");
-  run_for(5s);
-  ASSERT_TRUE(pump.transport->stage_valve_cancel(kControllerId));
-  path.settings = {};
-  run_for(1min);
-  EXPECT_FALSE(controller.is_valve_open);
 }
 
 TEST_F(RequestRetryTest, KnownIssueCancelRetriedAfterALostPumpDiskWithdrawsALaterOpen) {

@@ -200,20 +200,5 @@ TEST_F(RestoredCommandTest, OpenThatRanBeforeARevocationIsNotRefused) {
   EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
 }
 
-// The controller remembers only the last skip of a stream.
-TEST_F(RestoredCommandTest, MessageBeforeASkippedCommandIsNotRepeatedOrCalledUndelivered) {
-  const Disk backup = back_up_queued_message();
-  open_valve(1h);
-  ASSERT_TRUE(pump.transport->stage_valve_cancel(kControllerId));
-  pump.send_messages(1);
-  reconnect_nodes();
-  ASSERT_THAT(controller.read_numbers(), ElementsAre(0, 1));
-  restore_pump(backup);
-  pump.send_messages(1);
-  reconnect_nodes();
-  EXPECT_THAT(controller.read_numbers(), ElementsAre(0, 1, 2));
-  expect_unknown_delivery(queued_id);
-}
-
 }  // namespace
 }  // namespace fieldmesh::test

@@ -105,13 +105,11 @@ class TestNode final : public Clock, private Observer {
     } else {
       transport.emplace(make_context(), disk.flash);
       transport->set_disk_copy_id(disk_copy_id_);
-      transport->set_mount_id(mount_id_);
     }
   }
 
-  /// Restarts from `image` of the whole file system, which keeps the copy id and needs a new mount.
+  /// Restarts from `image` of the whole file system, which keeps the copy id.
   void restart_from_image(const Disk& image) {
-    ++mount_id_;
     --disk_copy_id_;
     restart_node(image);
   }
@@ -250,7 +248,6 @@ class TestNode final : public Clock, private Observer {
   std::uint64_t word_count_at_stall_ = 0;
   std::uint16_t boot_count_ = 0;
   std::uint32_t disk_copy_id_ = 0;
-  std::uint32_t mount_id_ = 1;
   /// What has arrived while `is_paused`.
   std::vector<Datagram> held_datagrams_;
   MessageNumber next_number_ = 0;

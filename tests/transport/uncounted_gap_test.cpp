@@ -64,7 +64,7 @@ struct UncountedGapTest : testing::Test, HolderTestbed {
   /// Returns the pump's disk with a controller record of version 3.
   Disk make_backup_of_version_3() {
     ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
-    constexpr std::size_t kBytesSinceVersion3 = 41;
+    constexpr std::size_t kBytesSinceVersion3 = 58;
     row.bytes.resize(row.bytes.size() - kBytesSinceVersion3);
     row.bytes[0] = 3;
     Disk backup = pump.disk;

@@ -34,64 +34,6 @@ struct ValveSafetyTest : ValveTest {
   }
 };
 
-TEST_F(ValveSafetyTest, ConfirmedCloseOverridesAnOpenOfAnEarlierStream) {
-  MessageId open_id;
-  const Datagram open = hold_open(open_id);
-  pump.restart_node();
-  const MessageId close_id = close_valve();
-  path.settings.drop_filter = [](const Datagram& datagram) {
-    return datagram.has_type(SegmentType::kDownValve);
-  };
-  run_for(500ms);
-  ASSERT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
-  deliver_datagram(open);
-  path.settings.drop_filter = nullptr;
-  run_for(30s);
-  EXPECT_EQ(controller.valve_open_count, 0);
-  EXPECT_EQ(get_status(open_id).state, ValveCommandState::kCancelled);
-}
-
-TEST_F(ValveSafetyTest, EarlierCloseDoesNotLiftALaterOne) {
-  path.settings.drop_filter = [](const Datagram& datagram) {
-    return datagram.has_type(SegmentType::kDownValve);
-  };
-  close_valve();
-  open_valve(1h);
-  run_for(10ms);
-  const std::vector<Datagram> held = path.history;
-  const MessageId close_id = close_valve();
-  run_for(500ms);
-  ASSERT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
-  for (const Datagram& datagram : held) deliver_datagram(datagram);
-  EXPECT_EQ(controller.valve_open_count, 0);
-}
-
-TEST_F(ValveSafetyTest, StoredCloseIsNotAppliedAgain) {
-  close_valve();
-  const Disk disk_with_queued_close = pump.disk;
-  run_for(5s);
-  pump.restart_node();
-  open_valve(1h);
-  run_for(5s);
-  // The request has the controller's position, which the pump learns from any status.
-  pump.restart_node(disk_with_queued_close);
-  path.settings.drop_filter = [](const Datagram& datagram) {
-    return datagram.is_receipt || datagram.has_type(SegmentType::kReject);
-  };
-  run_for(2s);
-  const auto record = parse_controller_row(pump.disk.pump_store.load_controllers().at(0));
-  const MessageId close_id = pump.disk.pump_store.list_valve_commands(kControllerId, 1).at(0).id;
-  MessageId position = controller.read_messages(MessageKind::kValve).back().id;
-  position.sequence = position.sequence + 1;
-  StreamControl control{.request = StreamRequest{close_id, position}};
-  control.queued_closes.push_back({close_id});
-  deliver_datagram(
-      {kPumpId, kControllerId, false,
-       seal_down_segment(environment.crypto, record.keys, {.type = SegmentType::kDownControl}, {},
-                         encode_stream_control(control))});
-  EXPECT_TRUE(controller.is_valve_open);
-}
-
 TEST_F(ValveSafetyTest, OpenThatARelayHoldsRunsOnlyIfThePumpRepeatsIt) {
   const std::vector<std::function<void()>> withdrawals{[this] { close_valve(); },
                                                        [this] { pump.restart_node(); }, [] {}};
@@ -128,16 +70,6 @@ TEST_F(ValveSafetyTest, LongRoundTripDoesNotKeepAWithdrawnOpenValid) {
   run_for(31s);
   deliver_datagram(open);
   EXPECT_FALSE(controller.is_valve_open);
-}
-
-// A known issue: a frame on its way cannot be recalled.
-TEST_F(ValveSafetyTest, KnownIssueWithdrawnOpenRunsWhileItsTransmissionIsValid) {
-  MessageId id;
-  const Datagram open = hold_open(id);
-  close_valve();
-  run_for(1s);
-  deliver_datagram(open);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(controller.is_valve_open), "is_valve_open");
 }
 
 TEST_F(ValveSafetyTest, ControllerThatMissedALoanClosesItsValve) {
@@ -189,21 +121,6 @@ TEST_F(ValveSafetyTest, OpenOfAnEndedLoanDoesNotRunInTheNextOne) {
   EXPECT_EQ(borrower.transport->get_queued_count(), 0);
 }
 
-TEST_F(ValveSafetyTest, OpenWhoseWriteStallsRunsOnlyWhileItIsValid) {
-  for (const auto& [stall_duration, expiry, expected_state] :
-       {std::tuple{1100ms, 1s, ValveCommandState::kExpired},
-        std::tuple{20'000ms, 60s, ValveCommandState::kExpired},
-        std::tuple{3000ms, 60s, ValveCommandState::kApplied}}) {
-    controller.stall_next_write(stall_duration);
-    const MessageId id = open_valve(1h, expiry);
-    run_for(1min);
-    EXPECT_EQ(get_status(id).state, expected_state);
-    const bool is_applied = expected_state == ValveCommandState::kApplied;
-    EXPECT_EQ(controller.valve_open_count, is_applied ? 1 : 0);
-    EXPECT_EQ(get_position(), is_applied ? ValvePosition::kOpen : ValvePosition::kClosed);
-  }
-}
-
 TEST_F(ValveSafetyTest, WriteErrorAfterAStalledOpenBlocksNoLaterOpen) {
   for (std::uint32_t operation_count = 0; operation_count < 30; ++operation_count) {
     controller.stall_next_write(5s);
@@ -247,12 +164,6 @@ struct TruncatedHistoryTest : ValveSafetyTest {
 
   std::optional<SignedOrder> last_order;
 };
-
-TEST_F(TruncatedHistoryTest, OpenRunsAfterRestartsOfBothNodes) {
-  pump.restart_node();
-  EXPECT_EQ(open_before_boot(), ValveCommandState::kApplied);
-  EXPECT_TRUE(controller.is_valve_open);
-}
 
 TEST_F(TruncatedHistoryTest, OpenIsCancelledIfThePumpsStoreHasMissedALoan) {
   const MemoryPumpStore store = pump.disk.pump_store;
@@ -311,8 +222,9 @@ TEST_F(PartitionedLoanTest, LendersCloseCancelsTheEarlierOpenAfterARestartOfTheC
 TEST_F(PartitionedLoanTest, LendersCloseCancelsAnOpenThatWasWaitingForTheBorrower) {
   close_at_lender();
   open_id =
-      borrower.transport->stage_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}).value();
-  borrower.transport->get_staged_commands().set_last_wait_time(10s);
+      borrower.transport
+          ->stage_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}, {}, {.wait_time = 10s})
+          .value();
   ASSERT_TRUE(borrower.transport->commit_commands());
   EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
   EXPECT_EQ(controller.valve_open_count, 0);
@@ -325,18 +237,6 @@ TEST_F(PartitionedLoanTest, OpenAfterTheLendersCloseRuns) {
   EXPECT_TRUE(controller.is_valve_open);
 }
 
-TEST_F(PartitionedLoanTest, OpenSurvivesARestartOnceAnEarlierOneHasFollowedTheLendersClose) {
-  close_at_lender();
-  open_at_borrower();
-  heal_partition();
-  controller.is_paused = true;
-  path.settings.is_reachable = false;
-  open_at_borrower();
-  controller.restart_node();
-  path.settings.is_reachable = true;
-  EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
-}
-
 TEST_F(PartitionedLoanTest, OpenAfterARestartOfTheControllerRuns) {
   close_at_lender();
   controller.restart_node();
@@ -345,39 +245,11 @@ TEST_F(PartitionedLoanTest, OpenAfterARestartOfTheControllerRuns) {
   EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
 }
 
-TEST_F(PartitionedLoanTest, OpenSurvivesARestartOnceTheControllerHasJoinedTheBorrower) {
-  close_at_lender();
-  controller.apply_order(order);
-  run_for(1min);
-  path.settings.is_reachable = false;
-  open_at_borrower();
-  controller.restart_node();
-  path.settings.is_reachable = true;
-  EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
-}
-
 TEST_F(PartitionedLoanTest, CloseThatIsLostWithTheControllersDiskCancelsTheEarlierOpen) {
   open_at_borrower();
   close_at_lender();
   controller.restart_node(Disk{});
   EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
-}
-
-// A known issue: see journal/emptied-controller-forgets-loan.md.
-TEST_F(PartitionedLoanTest, KnownIssueLendersOpenRunsIfNoNodeInRangeKnowsOfTheLoan) {
-  controller.apply_order(order);
-  pump.restart_node();
-  ASSERT_TRUE(pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}));
-  run_for(5s);
-  const MessageId id = borrower.transport->send_valve_command(kControllerId, kCloseCommand).value();
-  run_for(30s);
-  ASSERT_EQ(
-      make_valve_status(borrower.disk.pump_store.find_command(kControllerId, id).value()).state,
-      ValveCommandState::kApplied);
-  ASSERT_EQ(controller.valve_open_count, 0);
-  controller.restart_node(Disk{});
-  run_for(3min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(controller.valve_open_count, 0), "valve_open_count");
 }
 
 TEST_F(PartitionedLoanTest, CloseThatTheFlashHasRefusedCancelsTheEarlierOpenAfterARestart) {
@@ -463,41 +335,6 @@ TEST_F(ValveSafetyTest, CloseUnderAnotherIdentityFileCancelsTheEarlierOpenDespit
   run_for(3min);
   EXPECT_EQ(controller.valve_open_count, 0);
   EXPECT_NE(get_status(id).state, ValveCommandState::kQueued);
-}
-
-TEST_F(PartitionedLoanTest, LedgerRecordOfVersion1KeepsItsClose) {
-  controller.apply_order(order);
-  run_for(1min);
-  path.settings.is_reachable = false;
-  open_at_borrower();
-  LedgerRecord record;
-  Writer writer(record);
-  writer.write_u8(1);
-  for (const NodeId id : {kBorrowerId, kPumpId}) writer.write_node_id(id).write_bytes(Bytes<6>{});
-  writer.write_node_id(kNoNode).write_u64(0);
-  ASSERT_TRUE(
-      FlashMessageStore(controller.disk.flash).save_ledger_record(LedgerKind::kValve, record));
-  controller.restart_node();
-  path.settings.is_reachable = true;
-  EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
-}
-
-TEST_F(ValveSafetyTest, LedgerRecordOfVersion2KeepsItsCloseAndItsCorrection) {
-  open_valve(1h);
-  run_for(10s);
-  const InboxCursor cursor = controller.transport->get_last_inbox_cursor();
-  LedgerRecord record;
-  Writer writer(record);
-  writer.write_u8(2).write_node_id(kBorrowerId).write_node_id(kNoNode).write_node_id(kNoNode);
-  writer.write_u64(0).write_u64(to_underlying(cursor));
-  writer.write_u8(to_underlying(ValveOutcome::kExpired));
-  FlashMessageStore store(controller.disk.flash);
-  ASSERT_TRUE(store.save_ledger_record(LedgerKind::kValve, record));
-
-  const ValveLedger ledger(store, cursor);
-  EXPECT_TRUE(ledger.has_unordered_close(kPumpId));
-  EXPECT_EQ(parse_valve_report(ledger.read_inbox({}).value().payload).value().outcome,
-            ValveOutcome::kExpired);
 }
 
 struct BlockedCloseTest : PartitionedLoanTest {
@@ -617,18 +454,6 @@ TEST_F(ValveSafetyTest, SkippedLoanOfOtherControllersLeavesTheValveAndItsCommand
   EXPECT_EQ(get_position(), ValvePosition::kOpen);
 }
 
-TEST_F(ValveSafetyTest, PumpClosesAValveThatItsDiskCannotExplain) {
-  const Disk image = pump.disk;
-  path.settings.drop_filter = drop_upward;
-  open_valve(1h);
-  run_for(1s);
-  ASSERT_TRUE(controller.is_valve_open);
-  pump.restart_node(image);
-  path.settings.drop_filter = nullptr;
-  run_for(20s);
-  EXPECT_FALSE(controller.is_valve_open);
-}
-
 TEST_F(ValveSafetyTest, CommandsArriveAfterAChangeOfIdentityFileAndBack) {
   start_second_pump();
   for (const bool restarts_pump : {false, true}) {
@@ -659,20 +484,6 @@ TEST_F(ValveSafetyTest, CommandThatWaitsForANewIdentityFileSurvivesARestart) {
   install_identity(kBorrowerId);
   run_for(2min);
   EXPECT_THAT(new_pump.acknowledged, testing::ElementsAre(0));
-}
-
-TEST_F(ValveSafetyTest, ControllerRemembersARequestIdThatItsLogHasEvicted) {
-  open_valve(1s, 1min, "monday");
-  for (int round = 0; round < 400; ++round) {
-    run_for(3s);
-    close_valve();
-  }
-  controller.restart_node();
-  pump.restart_node(Disk{});
-  const MessageId id = open_valve(1s, 5min, "monday");
-  run_for(3min);
-  EXPECT_EQ(controller.valve_open_count, 1);
-  EXPECT_EQ(get_status(id).state, ValveCommandState::kDuplicate);
 }
 
 TEST_F(ValveSafetyTest, FullQueueTakesTheFirstCloseOfAnUnheardController) {

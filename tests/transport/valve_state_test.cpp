@@ -8,8 +8,6 @@ namespace {
 
 constexpr NodeId kBorrowerId{9};
 
-bool drop_reports(const Datagram& datagram) { return datagram.has_type(SegmentType::kUpValve); }
-
 struct ValveStateTest : ValveTest {
   void restore_pump(const Disk& backup) {
     pump.restart_node(backup);
@@ -50,55 +48,6 @@ TEST_F(ValveStateTest, RestoredPumpDoesNotAcknowledgeASkippedOpen) {
     pump.send_messages(1);
     run_for(10s);
   }
-}
-
-TEST_F(ValveStateTest, OpenThatRanUnderALostControllerDiskIsUnknownAndRunsOnce) {
-  for (const bool restarts_pump : {false, true}) {
-    controller.valve_open_count = 0;
-    path.settings.drop_filter = drop_upward;
-    const MessageId id = open_valve(1h, 1h);
-    run_for(1s);
-    if (restarts_pump) pump.restart_node();
-    controller.restart_node(Disk{});
-    path.settings.drop_filter = nullptr;
-    run_for(2min);
-    EXPECT_EQ(controller.valve_open_count, 1);
-    EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
-    EXPECT_EQ(get_position(), ValvePosition::kClosed);
-  }
-}
-
-TEST_F(ValveStateTest, OpenThatRanAfterAControllersBackupIsUnknownAndRunsOnce) {
-  const Disk backup = controller.disk;
-  const MessageId id = run_unacknowledged_open();
-  controller.restart_node(backup);
-  run_for(2min);
-  EXPECT_EQ(controller.valve_open_count, 1);
-  EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
-}
-
-TEST_F(ValveStateTest, OpenThatRanAfterAControllersImageIsUnknownAndRunsOnce) {
-  for (const bool restarts_pump : {false, true}) {
-    controller.valve_open_count = 0;
-    const Disk image = controller.disk;
-    const MessageId id = run_unacknowledged_open();
-    if (restarts_pump) pump.restart_node();
-    controller.restart_from_image(image);
-    run_for(2min);
-    EXPECT_EQ(controller.valve_open_count, 1);
-    EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
-  }
-}
-
-// A known issue: see journal/restored-controller-repeats-open.md.
-TEST_F(ValveStateTest, KnownIssueOpenRunsAgainAfterARollbackThatKeepsTheMountId) {
-  const Disk image = controller.disk;
-  run_unacknowledged_open();
-  ASSERT_EQ(controller.valve_open_count, 1);
-  controller.disk = image;
-  controller.restart_node();
-  run_for(2min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(controller.valve_open_count, 1), "valve_open_count");
 }
 
 TEST_F(ValveStateTest, OpenThatIsSentUnderTheOldSessionAfterTheControllersNewMountRuns) {
@@ -259,38 +208,6 @@ TEST_F(ValveStateTest, RestartAfterARestoreDoesNotShowTheBackupsOpening) {
   }
 }
 
-TEST_F(ValveStateTest, LostQueryForThePositionIsRepeatedAfterACommand) {
-  second_pump.emplace(environment, kBorrowerId);
-  open_valve(1h);  // The report of its end delays the statement.
-  run_for(5s);
-  path.settings.drop_filter = [](const Datagram& datagram) {
-    return datagram.origin == kBorrowerId && datagram.has_type(SegmentType::kDownControl);
-  };
-  assign_pumps({{kPumpId, kBorrowerId}});
-  run_for(1s);
-  PumpTransport& borrower = *second_pump->transport;
-  ASSERT_TRUE(borrower.send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 60s}));
-  run_for(3s);
-  ASSERT_TRUE(controller.is_valve_open);
-  ASSERT_EQ(borrower.get_valve_state(kControllerId).position, ValvePosition::kUnknown);
-  path.settings.drop_filter = nullptr;
-  run_for(6s);
-  EXPECT_EQ(borrower.get_valve_state(kControllerId).position, ValvePosition::kOpen);
-}
-
-TEST_F(ValveStateTest, LostQueryForThePositionIsRepeatedAfterTheLastReading) {
-  pump.restart_node();
-  path.settings.drop_filter = [](const Datagram& datagram) {
-    return datagram.has_type(SegmentType::kDownControl);
-  };
-  controller.send_messages(1);
-  run_for(3s);
-  ASSERT_EQ(get_position(), ValvePosition::kUnknown);
-  path.settings.drop_filter = nullptr;
-  run_for(5s);
-  EXPECT_EQ(get_position(), ValvePosition::kClosed);
-}
-
 TEST_F(ValveStateTest, StatusWithoutTheDiskDoesNotSettleAnOpenOfARestoredPump) {
   const Disk controller_backup = controller.disk;
   const MessageId id = open_valve(1h, 1h);
@@ -326,24 +243,6 @@ TEST_F(ValveStateTest, AuditOfAnEmptyLenderDoesNotProveAClosedValve) {
   EXPECT_EQ(get_position(), ValvePosition::kUnknown);
 }
 
-TEST_F(ValveStateTest, ReplayedHelloDoesNotKeepAClosedValveOpen) {
-  controller.restart_node();
-  run_for(1min);
-  const Datagram hello = *std::ranges::find_if(path.history, [](const Datagram& datagram) {
-    return datagram.has_type(SegmentType::kHello);
-  });
-  controller.restart_node();
-  open_valve(1h, 1h);
-  run_for(1min);
-  ASSERT_EQ(get_position(), ValvePosition::kOpen);
-  deliver_datagram(hello);
-  pump.disk.pump_store.set_disk_full(true);
-  ASSERT_FALSE(pump.transport->send_valve_command(kControllerId, kCloseCommand));
-  pump.disk.pump_store.set_disk_full(false);
-  run_for(5min);
-  EXPECT_EQ(get_position(), ValvePosition::kClosed);
-}
-
 TEST_F(ValveStateTest, SteadyReadingsDoNotKeepAClosedValveOpen) {
   open_valve(1h);
   run_for(10s);
@@ -355,21 +254,6 @@ TEST_F(ValveStateTest, SteadyReadingsDoNotKeepAClosedValveOpen) {
     run_for(100ms);
   }
   EXPECT_EQ(get_position(), ValvePosition::kClosed);
-}
-
-TEST_F(ValveStateTest, BackupWithoutARecordDoesNotProveThatAnOpenWasUnsent) {
-  pump.restart_node(Disk{});
-  const MessageId id = open_valve(1h, 5min);
-  const Disk backup = pump.disk;
-  run_for(1min);
-  ASSERT_TRUE(controller.is_valve_open);
-  path.settings.is_reachable = false;
-  restore_pump(backup);
-  run_for(1s);
-  pump.restart_node();
-  ASSERT_TRUE(cancel_commands());
-  EXPECT_EQ(get_status(id).state, ValveCommandState::kQueued);
-  EXPECT_EQ(get_position(), ValvePosition::kClosing);
 }
 
 TEST_F(ValveStateTest, ValveIsUnknownFromALostDiskOrALoanUntilTheNextContact) {
@@ -438,65 +322,6 @@ TEST_F(ValveStateTest, EndOfAnOpeningSurvivesARestartWithAFullOutbox) {
   }
 }
 
-TEST_F(ValveStateTest, OpenIsNotSentUnderARecordThatTheDiskHasRefused) {
-  pump.restart_node(Disk{});
-  open_valve(1h);
-  pump.disk.pump_store.set_disk_full(true);
-  run_for(1min);
-  pump.disk.pump_store.set_disk_full(false);
-  path.settings.is_reachable = false;
-  pump.restart_node();
-  ASSERT_TRUE(cancel_commands());
-  EXPECT_FALSE(controller.is_valve_open);
-}
-
-TEST_F(ValveStateTest, StoredCommandBecomesUnknownWhenItsControllerMovesOrIsRevoked) {
-  path.settings.drop_filter = drop_reports;
-  const MessageId moved_id = open_valve(1h);
-  run_for(1s);
-  assign_pumps({{kPumpId, kBorrowerId}});
-  run_for(1s);
-  EXPECT_EQ(get_status(moved_id).state, ValveCommandState::kUnknown);
-
-  assign_pumps({});
-  const MessageId revoked_id = open_valve(1h);
-  run_for(1min);
-  ASSERT_EQ(get_status(revoked_id).state, ValveCommandState::kStored);
-  revoke_node(kControllerId);
-  run_for(1s);
-  EXPECT_EQ(get_status(revoked_id).state, ValveCommandState::kUnknown);
-}
-
-// A known issue: the move has made the state final before the return.
-TEST_F(ValveStateTest, KnownIssueReportAfterALoanAndItsReturnLeavesTheStateUnknown) {
-  path.settings.drop_filter = drop_reports;
-  const MessageId id = close_valve();
-  run_for(1s);
-  assign_pumps({{kPumpId, kBorrowerId}});
-  assign_pumps({});
-  path.settings.drop_filter = nullptr;
-  run_for(2min);
-  ASSERT_EQ(pump.read_messages(MessageKind::kValve).size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied), "kApplied");
-}
-
-TEST_F(ValveStateTest, StoredCommandBecomesUnknownWhenItsReportIsLostWithADisk) {
-  path.settings.drop_filter = [](const Datagram& datagram) {
-    return drop_reports(datagram) || datagram.has_type(SegmentType::kUpApplication);
-  };
-  controller.send_messages(100);
-  const Disk backup = controller.disk;
-  std::vector<MessageId> ids;
-  while (ids.size() < 128) ids.push_back(open_valve(1h, 1h));
-  run_for(1min);
-  ASSERT_EQ(get_status(ids.back()).state, ValveCommandState::kStored);
-  controller.restart_node(backup);
-  path.settings.drop_filter = nullptr;
-  run_for(1min);
-  for (const MessageId id : ids) EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
-  EXPECT_EQ(get_position(), ValvePosition::kClosed);
-}
-
 TEST_F(ValveStateTest, ManyCommandsWithoutEffectNeitherHideNorEndAnOpening) {
   open_valve(2h);
   run_for(10s);
@@ -554,23 +379,6 @@ TEST_F(ValveStateTest, StepBackOfTheWallClockDoesNotHideOverdue) {
     run_for(2min);
     EXPECT_FALSE(get_valve_state().is_overdue);
     EXPECT_EQ(get_position(), ValvePosition::kClosed);
-  }
-}
-
-TEST(ValveOutcomeTest, FinalStateAndEndOfAnOpeningNeverChange) {
-  const auto get_state = [](ValveOutcome outcome) {
-    return make_valve_status({.valve_outcome = outcome}).state;
-  };
-  constexpr std::uint8_t kOutcomeCount = to_underlying(ValveOutcome::kUnreportedClosed) + 1;
-  for (std::uint8_t current_value = 0; current_value < kOutcomeCount; ++current_value) {
-    const ValveOutcome current{current_value};
-    if (is_outcome_pending(current)) continue;
-    for (std::uint8_t reported = 0; reported < kOutcomeCount; ++reported) {
-      const ValveOutcome next = advance_outcome(current, ValveOutcome{reported});
-      EXPECT_EQ(get_state(next), get_state(current));
-      EXPECT_TRUE(next == current || current == ValveOutcome::kApplied ||
-                  current == ValveOutcome::kUnreported);
-    }
   }
 }
 

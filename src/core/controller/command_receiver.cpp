@@ -20,7 +20,6 @@ MessageId CommandReceiver::get_position() const {
 
 void CommandReceiver::start_session(MessageId first, std::optional<StreamId> anchor,
                                     std::optional<std::uint32_t> departure_bits) {
-  valve_.start_session();
   departure_bits_ = departure_bits;
   const bool may_reopen = !anchor || departure_bits == 0U || is_departure_stream(first.stream);
   InboxMarks marks = store_.get_inbox_marks();
@@ -44,21 +43,8 @@ void CommandReceiver::handle_request(const StreamRequest& request, std::uint32_t
   is_status_due_ = true;
 }
 
-void CommandReceiver::handle_closes(const QueuedCloses& closes, const StreamRequest& request) {
-  // Any open moves the position, so a delayed or replayed request cannot end a later opening.
-  // An earlier request, whose answer is lost, may have moved it to `first`.
-  if (request.expected_position != get_position() && request.first != get_position()) return;
-  for (const QueuedClose& close : closes) {
-    // A pump that has not committed the acknowledgement names a close that later opens may follow.
-    const MessageId* mark = find_mark(store_.get_inbox_marks(), close.id.stream);
-    if (mark != nullptr && close.id < *mark) return;
-    is_status_due_ = true;
-    if (valve_.apply_queued_close(close)) return;
-  }
-}
-
 bool CommandReceiver::is_segment_early(const DownHeader& header) const {
-  if (header.type == SegmentType::kDownControl) return false;
+  if (!header.has_message_id()) return false;
   const SequenceNumber expected = get_position().sequence;
   const SequenceNumber sequence = expand_sequence(header.sequence_bits, expected);
   return sequence > expected || (sequence == expected && lacks_tag(header));
@@ -75,36 +61,23 @@ void CommandReceiver::handle_message(const DownHeader& header, MessageId id,
     return;
   }
   if (id == position && lacks_tag(header)) return;
-  const std::optional<MessageId> unstored_close = valve_.get_unstored_close();
-  // The pump may have withdrawn a delayed open. It sends it again, with a new deadline or none.
-  const bool is_stale =
-      header.deadline != Instant{} && header.deadline <= context_.clock.get_time();
-  if (id > position || (id == position && !is_stale && !store_message(header, id, payload))) {
-    is_status_due_ |= valve_.get_unstored_close() != unstored_close;
-    return;
-  }
+  if (id > position || (id == position && !store_message(header, id, payload))) return;
   echo_ = header.timestamp;
   is_status_due_ = true;
 }
 
 StreamControl CommandReceiver::take_status() {
   is_status_due_ = false;
-  StreamStatus status{get_position(), std::exchange(echo_, 0), context_.clock.get_time()};
+  StreamStatus status{get_position(), std::exchange(echo_, 0)};
   if (const InboxMark* mark = find_mark(store_.get_inbox_marks(), status.position.stream))
     status.open_bounds.begin = mark->begin;
   if (const auto mark = std::exchange(closed_end_, std::nullopt)) {
     status.closed_end = *mark;
     status.closed_bounds.begin = mark->begin;
   }
-  const std::optional<ValveStatement> statement = valve_.make_statement();
-  if (statement) {
-    if (status.echo == 0) status.echo = query_timestamp_.value_or(0);
-    query_timestamp_.reset();
-  }
-  return {.status = status,
-          .close_id = valve_.get_unstored_close(),
-          .valve_statement = statement,
-          .mount_id = mount_id_};
+  StreamControl control{.status = status};
+  if (!valve_.get_close_time()) control.closed_valve_version = valve_.get_version();
+  return control;
 }
 
 std::optional<InboxMark> CommandReceiver::find_closed_end(const StreamRequest& request) const {
@@ -158,12 +131,9 @@ bool CommandReceiver::store_tagged_message(MessageId id, const Payload& payload)
 bool CommandReceiver::store_message(const DownHeader& header, MessageId id,
                                     const Payload& payload) {
   if (header.type == SegmentType::kDownTaggedApplication) return store_tagged_message(id, payload);
-  const bool is_stored =
-      header.type == SegmentType::kDownValve
-          ? valve_.store_command(id, payload, header.deadline)
-          : store_.append_inbox(context_.pump_id, id, MessageKind::kApplication, payload);
-  if (is_stored) context_.observer.on_inbox_changed();
-  return is_stored;
+  if (!store_.append_inbox(context_.pump_id, id, MessageKind::kApplication, payload)) return false;
+  context_.observer.on_inbox_changed();
+  return true;
 }
 
 }  // namespace fieldmesh

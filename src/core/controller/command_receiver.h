@@ -11,7 +11,7 @@ namespace fieldmesh {
 /// Stores the pump's messages in a controller's inbox, once each and in order.
 class CommandReceiver {
  public:
-  CommandReceiver(const TransportContext& context, MessageStore& store, Valve& valve)
+  CommandReceiver(const TransportContext& context, MessageStore& store, const Valve& valve)
       : context_(context), store_(store), valve_(valve) {}
 
   MessageId get_position() const;
@@ -21,21 +21,13 @@ class CommandReceiver {
                      std::optional<std::uint32_t> departure_bits);
   /// `timestamp` is echoed in the next status.
   void handle_request(const StreamRequest& request, std::uint32_t timestamp);
-  /// Takes StreamControl::queued_closes, before the `request` that they came with is handled.
-  void handle_closes(const QueuedCloses& closes, const StreamRequest& request);
   /// True if the segment with `header` can be handled only after another one.
   bool is_segment_early(const DownHeader& header) const;
   /// Takes an authenticated message of the open stream, or its SegmentType::kDownMessageTag.
   void handle_message(const DownHeader& header, MessageId id, const Payload& payload);
 
-  void set_mount_id(std::uint32_t id) { mount_id_ = id; }
   void schedule_status() { is_status_due_ = true; }
-  /// Makes a status due once it can carry a ValveStatement. It echoes `timestamp`.
-  void schedule_statement(std::uint32_t timestamp) { query_timestamp_ = timestamp; }
-  bool is_status_due() const {
-    return is_status_due_ || (query_timestamp_ && valve_.make_statement());
-  }
-  /// Returns the status, and any close that it does not acknowledge, for the caller to send.
+  bool is_status_due() const { return is_status_due_; }
   StreamControl take_status();
 
  private:
@@ -57,11 +49,9 @@ class CommandReceiver {
 
   const TransportContext& context_;
   MessageStore& store_;
-  Valve& valve_;
+  const Valve& valve_;
   bool is_status_due_ = false;
-  std::optional<std::uint32_t> query_timestamp_;
   std::uint32_t echo_ = 0;
-  std::uint32_t mount_id_ = 0;
   std::optional<InboxMark> closed_end_;
   /// That of start_session(), until the present pump opens a stream.
   std::optional<std::uint32_t> departure_bits_;

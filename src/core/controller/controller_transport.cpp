@@ -210,14 +210,14 @@ void ControllerTransport::maintain_store() {
 
 Instant ControllerTransport::get_send_deadline() const {
   if (request_deferred_until_) return *request_deferred_until_;
-  const bool is_expedited =
-      session_.is_open() ? receiver_.is_status_due() : session_.is_expedited();
+  const bool is_expedited = session_.is_open() ? receiver_.is_status_due() || valve_.is_status_due()
+                                               : session_.is_expedited();
   const Network& network = context_.network;
   if (unreachable_since_ ||
       !(is_expedited ? network.has_expedited_capacity() : network.has_segment_capacity()))
     return kNever;
   if (!session_.is_open()) return std::max(session_.get_hello_deadline(), resume_at_);
-  if (is_keepalive_due() || ping_timestamp_) return Instant{};
+  if (is_keepalive_due() || valve_.is_status_due() || ping_timestamp_) return Instant{};
   return std::max(std::min(sender_.get_deadline(), get_backfill_deadline()), resume_at_);
 }
 
@@ -229,6 +229,9 @@ void ControllerTransport::send_next_segment() {
   const Instant now = context_.clock.get_time();
   if (!session_.is_open()) {
     session_.send_hello();
+  } else if (valve_.is_status_due()) {
+    session_.send_segment(SegmentType::kValveStatus, {},
+                          encode_status_payload(valve_.take_status()), SegmentPriority::kExpedited);
   } else if (receiver_.is_status_due() && !is_request_next()) {
     sender_.send_keepalive(SegmentPriority::kExpedited);
   } else if (const auto echo = std::exchange(ping_timestamp_, std::nullopt)) {
@@ -280,7 +283,6 @@ void ControllerTransport::handle_reply(ByteView segment) {
         (offer->needs_contact ? std::min(delay, context_.generate_delay(spread)) : delay);
   }
   receiver_.start_session(offer->first_command, offer->command_anchor, departure_bits);
-  if (!offer->has_queued_open) valve_.confirm_open_order();
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);
   sender_.start_session(*offer);
   // Otherwise the pump's position shows all that it holds, and only a gap can be outstanding.
@@ -291,9 +293,8 @@ void ControllerTransport::handle_reply(ByteView segment) {
 }
 
 void ControllerTransport::handle_session_segment(const DownHeader& header, ByteView segment) {
-  const bool is_control = header.type == SegmentType::kDownControl;
   MessageId id;
-  if (!is_control) {
+  if (header.has_message_id()) {
     id = receiver_.get_position();
     id.sequence = expand_sequence(header.sequence_bits, id.sequence);
   }
@@ -301,14 +302,15 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
   if (!payload) return;
   exclusion_.clear_suspicion(context_.clock.get_time());
   former_pumps_.confirm_state();
-  if (!is_control) return receiver_.handle_message(header, id, *payload);
+  if (header.has_message_id()) return receiver_.handle_message(header, id, *payload);
+  if (header.type == SegmentType::kDownValve) {
+    if (const auto request = parse_valve_request(*payload)) valve_.handle_request(*request);
+    return;
+  }
 
   const auto control = parse_stream_control(*payload);
   if (!control) return;
-  if (control->request) receiver_.handle_closes(control->queued_closes, *control->request);
   if (control->request) receiver_.handle_request(*control->request, header.timestamp);
-  if (control->request && control->accepts_receipt) sender_.schedule_disk_report();
-  if (control->is_valve_query) receiver_.schedule_statement(header.timestamp);
   if (control->is_ping) ping_timestamp_ = header.timestamp;
   if (control->backfill_answer) {
     backfill_.handle_answer(*control->backfill_answer);

@@ -35,7 +35,7 @@ class ControllerTransport {
                                                                 ByteView payload);
   MessageState get_message_state(NodeId destination, MessageId id) const;
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
-    return valve_.read_inbox(cursor);
+    return store_.read_inbox(cursor);
   }
   void release_inbox(InboxCursor cursor) { store_.release_inbox(cursor); }
   InboxCursor get_last_inbox_cursor() const { return store_.get_last_inbox_cursor(); }
@@ -47,7 +47,6 @@ class ControllerTransport {
   }
   void set_disk_copy_id(std::uint32_t id) { outbox_.set_disk_copy_id(id); }
   std::uint32_t get_disk_copy_id() const { return outbox_.get_disk_copy_id(); }
-  void set_mount_id(std::uint32_t id) { receiver_.set_mount_id(id); }
   bool has_orphan_ranges() { return !outbox_.get_orphans().get_entries().empty(); }
   bool has_lost_history() const {
     const DiskState disk = outbox_.get_disk_state();

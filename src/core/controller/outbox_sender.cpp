@@ -159,8 +159,7 @@ void OutboxSender::send_next_segment() {
 
 void OutboxSender::send_keepalive(SegmentPriority priority) {
   StreamControl control = receiver_.is_status_due() ? receiver_.take_status() : StreamControl{};
-  if (std::exchange(is_disk_report_due_, false)) outbox_.add_disk_state(context_.pump_id, control);
-  if (control.disk || reporter_.is_report_due() || reporter_.is_report_outdated()) {
+  if (reporter_.is_report_due() || reporter_.is_report_outdated()) {
     control.report = take_report();
     control.accepts_receipt = reporter_.is_unconfirmed();
     if (is_stream_open()) control.clock = outbox_.get_head_clock();
@@ -212,7 +211,6 @@ void OutboxSender::send_request(SegmentPriority priority) {
   control.backfill_query = outbox_.find_refill_query();
   if (control.backfill_query) outbox_.claim_evicted_messages(*control.backfill_query);
   outbox_.add_disk_state(context_.pump_id, control);
-  is_disk_report_due_ = false;
   control.accepts_receipt = request_accepts_receipt_;
   control.clock = outbox_.get_head_clock();
   // The pump lowers the bound to its least delayed sample. The outbox could not, so it stores none.

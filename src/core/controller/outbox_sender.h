@@ -43,8 +43,6 @@ class OutboxSender {
   void send_keepalive(SegmentPriority priority);
   /// Returns a report for the session's next segment.
   DeviceReport take_report();
-  /// Adds the DeviceReport and the DiskState to the next keepalive.
-  void schedule_disk_report() { is_disk_report_due_ = true; }
   /// Ignores a confirmation whose `echo` precedes the last report.
   void confirm_report(std::uint32_t echo);
 
@@ -84,7 +82,6 @@ class OutboxSender {
   bool is_resuming_ = false;
   /// The message after those in flight is in another stream or unreadable, so it has to wait.
   bool is_stream_exhausted_ = false;
-  bool is_disk_report_due_ = false;
   std::uint32_t highest_echo_ = 0;
   std::uint32_t report_counter_ = 0;
   /// The messages that have followed the request in flight, without waiting for its answer.

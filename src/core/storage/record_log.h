@@ -85,7 +85,7 @@ enum class RecordType : std::uint8_t {
   kSpilledLedger = 17,
   kInboxTaggedMessage = 18,
   kCopyHistory = 19,
-  kValveLedger = 20,
+  kValveLedger = 20,  // Only versions up to 0.3.0 have written it. It is ignored.
   kLast = kValveLedger,
 };
 

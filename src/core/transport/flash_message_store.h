@@ -63,6 +63,9 @@ class FlashMessageStore final : public MessageStore {
   bool has_request_tag(RequestTag tag, ReportTagParser parse_tag) const override {
     return inbox_.has_request_tag(tag) || outbox_.has_request_tag(tag, parse_tag);
   }
+  bool save_request_tag(RequestTag tag) override {
+    return wipe_failed_appends() && inbox_.save_request_tag(tag);
+  }
   const ValveRecord& get_valve_record() const override {
     return inbox_.get_checkpoint().valve_record;
   }

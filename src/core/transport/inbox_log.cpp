@@ -226,8 +226,10 @@ RequestTag get_request_tag(const InboxMessage& message) {
   return RequestTag{Reader(payload.last(sizeof(RequestTag))).read_u64()};
 }
 
-/// Returns the MessageTag or the RequestTag in `record`, or 0 if it has none.
+/// Returns the MessageTag or the only RequestTag in `record`, or 0 if it has none.
 std::uint64_t read_any_tag(const RecordLog& log, const Record& record) {
+  if (record.type == RecordType::kRequestTags && record.payload.size() == sizeof(RequestTag))
+    return Reader(record.payload).read_u64();
   MessageTag tag{};
   const auto message =
       is_full_message(record) ? decode_full_message(record, tag) : decode_message(log, record);
@@ -237,8 +239,7 @@ std::uint64_t read_any_tag(const RecordLog& log, const Record& record) {
 
 RecordType get_record_type(LedgerKind kind) {
   constexpr std::array kTypes{RecordType::kHolderLedger, RecordType::kStreamHistory,
-                              RecordType::kOrphanLedger, RecordType::kCopyHistory,
-                              RecordType::kValveLedger};
+                              RecordType::kOrphanLedger, RecordType::kCopyHistory};
   return kTypes[to_underlying(kind)];
 }
 
@@ -392,6 +393,16 @@ bool InboxLog::has_request_tag(RequestTag tag) const {
   return false;
 }
 
+bool InboxLog::save_request_tag(RequestTag tag) {
+  const bool is_saved =
+      refresh_checkpoint() &&
+      control_log_.append_record(RecordType::kRequestTags,
+                                 encode_integer<sizeof(RequestTag)>(to_underlying(tag)));
+  if (is_saved) remember_request_tag(tag);
+  evict_oldest_pages();
+  return is_saved;
+}
+
 bool InboxLog::has_message_tag(MessageTag tag) const {
   for (auto record = application_log_.find_record(0); record;
        record = application_log_.find_record(record->get_end())) {
@@ -439,6 +450,7 @@ void InboxLog::skip_corrupt_cursors() {
 
 void InboxLog::apply_message(const InboxMessage& message) {
   checkpoint_.last_cursor = message.cursor;
+  if (message.kind == MessageKind::kValve) return;  // It is in no stream.
   // The stream has no mark yet if the checkpoint that opened it is corrupt.
   move_last_mark(checkpoint_.marks, message.id);
   move_last_mark(checkpoint_.marks, {message.id.stream, message.id.sequence + 1});
@@ -479,8 +491,7 @@ void InboxLog::evict_oldest_pages() {
     if (!revoked_pump_ids_.empty()) save_revoked_pumps();
     if (!request_tags_.empty()) save_request_tags();
     if (repeat_ledger_record(LedgerKind::kHolders) && repeat_ledger_record(LedgerKind::kStreams) &&
-        repeat_ledger_record(LedgerKind::kOrphans) && repeat_ledger_record(LedgerKind::kCopy) &&
-        repeat_ledger_record(LedgerKind::kValve)) {
+        repeat_ledger_record(LedgerKind::kOrphans) && repeat_ledger_record(LedgerKind::kCopy)) {
       release_pages_before(
           control_log_, std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
     }

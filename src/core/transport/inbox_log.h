@@ -1,7 +1,7 @@
 // A controller's incoming messages, duplicate marks, valve record, pump history and revoked pumps.
 //
-// A checkpoint record holds everything but the messages. A message record advances the last mark
-// by itself, so the message and its mark are one atomic write.
+// A checkpoint record holds everything but the messages. The record of an application message
+// advances the last mark by itself, so the message and its mark are one atomic write.
 //
 // Application messages have a log of their own, because they are kept until a client has read
 // them, and valve messages and checkpoints must not wait for that.
@@ -56,6 +56,7 @@ class InboxLog {
                                     MessageTag tag = {});
   std::optional<InboxMessage> read_message_after(InboxCursor cursor) const;
   bool has_request_tag(RequestTag tag) const;
+  [[nodiscard]] bool save_request_tag(RequestTag tag);
   bool has_message_tag(MessageTag tag) const;
   void release_messages(InboxCursor cursor);
   [[nodiscard]] bool wipe_failed_appends() {

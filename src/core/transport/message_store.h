@@ -70,9 +70,9 @@ inline void move_last_mark(InboxMarks& marks, MessageId position) {
 
 /// Opaque to the store; empty on a new disk.
 using ValveRecord = ByteBuffer<24>;
-/// Opaque to the store. See HolderLedger, StreamHistory, OrphanLedger, CopyHistory and ValveLedger.
+/// Opaque to the store. See HolderLedger, StreamHistory, OrphanLedger and CopyHistory.
 using LedgerRecord = ByteBuffer<250>;
-enum class LedgerKind : std::uint8_t { kHolders, kStreams, kOrphans, kCopy, kValve };
+enum class LedgerKind : std::uint8_t { kHolders, kStreams, kOrphans, kCopy };
 
 /// Old entries of the HolderLedger, which the outbox keeps as long as its earlier messages.
 struct SpilledLedger {
@@ -111,10 +111,10 @@ class MessageStore {
 
   virtual const InboxMarks& get_inbox_marks() const = 0;
   [[nodiscard]] virtual bool save_inbox_marks(const InboxMarks& marks) = 0;
-  /// Appends a message at the next cursor and, in the same atomic write, increments the sequence
-  /// number of the last mark, which equals `id`. It may evict the oldest valve messages and
-  /// released application messages, and fails if that leaves no room. It works when the outbox is
-  /// full.
+  /// Appends a message at the next cursor. For an application message, the same atomic write
+  /// increments the sequence number of the last mark, which equals `id`. It may evict the oldest
+  /// valve messages and released application messages, and fails if that leaves no room. It works
+  /// when the outbox is full.
   [[nodiscard]] virtual bool append_inbox(NodeId source, MessageId id, MessageKind kind,
                                           ByteView payload) = 0;
   /// As append_inbox() for MessageKind::kApplication, and stores `tag` in the same write.
@@ -132,6 +132,8 @@ class MessageStore {
   /// True if `tag` is among the last kRequestTagCount of the valve messages, or either log still
   /// holds a valve message with it.
   virtual bool has_request_tag(RequestTag tag, ReportTagParser parse_tag) const = 0;
+  /// Makes has_request_tag() true for `tag`, without a message.
+  [[nodiscard]] virtual bool save_request_tag(RequestTag tag) = 0;
   virtual const ValveRecord& get_valve_record() const = 0;
   [[nodiscard]] virtual bool save_valve_record(const ValveRecord& record) = 0;
 

@@ -62,9 +62,7 @@ bool has_down_header(SegmentType type) {
 }
 
 std::size_t get_down_header_size(SegmentType type) {
-  if (type == SegmentType::kDownValve) return kHeaderBytes + kInstantBytes;
-  if (type == SegmentType::kDownControl) return kHeaderBytes + sizeof(DownHeader::salt);
-  return kHeaderBytes;
+  return kHeaderBytes + (DownHeader{type}.has_message_id() ? 0 : sizeof(DownHeader::salt));
 }
 
 SymmetricKey derive_down_key(Crypto& crypto, const SessionKeys& keys, MessageId id) {
@@ -142,10 +140,10 @@ std::optional<UpHeader> parse_up_header(ByteView segment) {
   } else {
     header.battery_percent = detail_byte;
   }
-  if (header.type < SegmentType::kUpControl || header.type > SegmentType::kPingReply ||
-      !has_valid_size(segment, kHeaderBytes)) {
-    return std::nullopt;
-  }
+  const bool is_up_type =
+      (header.type >= SegmentType::kUpControl && header.type <= SegmentType::kPingReply) ||
+      header.type == SegmentType::kValveStatus;
+  if (!is_up_type || !has_valid_size(segment, kHeaderBytes)) return std::nullopt;
   return header;
 }
 
@@ -161,8 +159,7 @@ Segment seal_down_segment(Crypto& crypto, const SessionKeys& keys, const DownHea
   writer.write_u8(to_underlying(header.type))
       .write_u8(header.sequence_bits)
       .write_u32(header.timestamp);
-  if (header.type == SegmentType::kDownValve) writer.write_bytes(encode_instant(header.deadline));
-  if (header.type == SegmentType::kDownControl) writer.write_bytes(header.salt);
+  if (!header.has_message_id()) writer.write_bytes(header.salt);
   append_sealed(crypto, derive_down_key(crypto, keys, id), {}, payload, segment);
   return segment;
 }
@@ -172,8 +169,7 @@ std::optional<DownHeader> parse_down_header(ByteView segment) {
   DownHeader header{SegmentType{reader.read_u8()}, reader.read_u8(), reader.read_u32()};
   if (!has_down_header(header.type) || !has_valid_size(segment, get_down_header_size(header.type)))
     return std::nullopt;
-  if (header.type == SegmentType::kDownValve) header.deadline = read_instant(reader);
-  if (header.type == SegmentType::kDownControl) header.salt = reader.read_array<Bytes<7>>();
+  if (!header.has_message_id()) header.salt = reader.read_array<Bytes<7>>();
   return header;
 }
 

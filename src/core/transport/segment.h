@@ -31,7 +31,7 @@ enum class SegmentType : std::uint8_t {
   kHelloReply = 0x18,
   kDownControl = 0x19,
   kDownApplication = 0x1A,
-  kDownValve = 0x1B,
+  kDownValve = 0x1B,  // A ValveRequest.
   kReject = 0x1C,
   // Between two pumps.
   kPumpIntroduction = 0x1D,
@@ -43,6 +43,8 @@ enum class SegmentType : std::uint8_t {
   // From a pump to a controller. A message can fill its segment, so its MessageTag precedes it.
   kDownMessageTag = 0x22,
   kDownTaggedApplication = 0x23,
+  // From a controller to its pump.
+  kValveStatus = 0x24,
 };
 
 SegmentType get_segment_type(ByteView segment);
@@ -79,7 +81,8 @@ struct UpHeader {
     return type == SegmentType::kUpApplication || type == SegmentType::kUpValve;
   }
   bool has_message_id() const {
-    return type != SegmentType::kUpControl && type != SegmentType::kPingReply;
+    return type != SegmentType::kUpControl && type != SegmentType::kPingReply &&
+           type != SegmentType::kValveStatus;
   }
 };
 
@@ -105,13 +108,15 @@ struct DownHeader {
   std::uint8_t sequence_bits = 0;
   /// The pump's clock in milliseconds, from an origin that is random for each boot.
   std::uint32_t timestamp = 0;
-  /// kDownValve only: the last instant on the controller's clock at which the command is valid.
-  Instant deadline{};
-  /// kDownControl only: random, because control segments have no message id.
+  /// Random, unless has_message_id().
   Bytes<7> salt{};
+
+  bool has_message_id() const {
+    return type != SegmentType::kDownControl && type != SegmentType::kDownValve;
+  }
 };
 
-/// `id` is zero for kDownControl.
+/// `id` is zero unless DownHeader::has_message_id().
 Segment seal_down_segment(Crypto& crypto, const SessionKeys& keys, const DownHeader& header,
                           MessageId id, ByteView payload);
 [[nodiscard]] std::optional<DownHeader> parse_down_header(ByteView segment);

@@ -11,7 +11,6 @@ namespace {
 /// disk generation 4, token 3.
 constexpr std::size_t kOfferBytes = 69;
 constexpr unsigned kHasAnchor = 0x01;
-constexpr unsigned kHasQueuedOpen = 0x02;
 constexpr unsigned kNeedsContact = 0x04;
 /// The controller knows the other fields of its pump's certificate.
 constexpr std::size_t kPumpCredentialBytes = sizeof(PublicKey) + sizeof(Signature);
@@ -90,7 +89,6 @@ ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer, const HelloToken
       .write_bytes(encode_pump_time(offer.opened_at))
       .write_bytes(encode_message_id(offer.first_command))
       .write_u8(static_cast<std::uint8_t>((offer.command_anchor ? kHasAnchor : 0) |
-                                          (offer.has_queued_open ? kHasQueuedOpen : 0) |
                                           (offer.needs_contact ? kNeedsContact : 0)))
       .write_u64(to_underlying(offer.command_anchor.value_or(StreamId{})))
       .write_bytes(offer.state_prefix)
@@ -105,7 +103,6 @@ SessionOffer read_offer(Reader& reader) {
   const std::uint8_t flags = reader.read_u8();
   const StreamId anchor{reader.read_u64()};
   if (flags & kHasAnchor) offer.command_anchor = anchor;
-  offer.has_queued_open = (flags & kHasQueuedOpen) != 0;
   offer.needs_contact = (flags & kNeedsContact) != 0;
   offer.state_prefix = reader.read_array<Bytes<4>>();
   offer.disk_generation = DiskGeneration{reader.read_u32()};

@@ -35,8 +35,6 @@ struct SessionOffer {
   /// The first bytes of the pump's state digest.
   Bytes<4> state_prefix{};
   DiskGeneration disk_generation{};
-  /// If false, each open of this and later sessions is accepted after the hello was sent.
-  bool has_queued_open = false;
   /// The pump has restarted, and shows the valve as unknown until the next contact.
   bool needs_contact = false;
 };

@@ -11,8 +11,7 @@ constexpr std::uint16_t kHasRequest = 0x04;
 constexpr std::uint16_t kHasAnchor = 0x08;
 constexpr std::uint16_t kAcceptsReceipt = 0x10;
 constexpr std::uint16_t kIsUnordered = 0x20;
-constexpr std::uint16_t kHasCloseId = 0x40;
-constexpr std::uint16_t kHasValveStatement = 0x80;
+constexpr std::uint16_t kHasValveVersion = 0x80;
 constexpr std::uint16_t kIsRefill = 0x100;
 constexpr std::uint16_t kHasClock = 0x200;
 constexpr std::uint16_t kHasReport = 0x400;
@@ -20,7 +19,6 @@ constexpr std::uint16_t kIsPing = 0x800;
 constexpr std::uint16_t kHasBackfillQuery = 0x1000;
 constexpr std::uint16_t kHasBackfillAnswer = 0x2000;
 constexpr std::uint16_t kHasDisk = 0x4000;
-constexpr std::uint16_t kIsValveQuery = 0x8000;
 
 constexpr unsigned kIsRefillQuery = 0x01;
 constexpr unsigned kIsFirstQuery = 0x02;
@@ -112,13 +110,11 @@ Payload encode_stream_control(const StreamControl& control) {
   Writer writer(bytes);
   std::uint16_t flags = control.accepts_receipt ? kAcceptsReceipt : 0;
   if (control.is_ping) flags |= kIsPing;
-  if (control.is_valve_query) flags |= kIsValveQuery;
   writer.write_u16(0);
   if (const auto& status = control.status) {
     flags |= kHasStatus;
     writer.write_bytes(encode_message_id(status->position))
         .write_u32(status->echo)
-        .write_bytes(encode_instant(status->time))
         .write_bytes(encode_stream_bounds(status->open_bounds));
     if (status->closed_end) {
       flags |= kHasClosedEnd;
@@ -138,19 +134,9 @@ Payload encode_stream_control(const StreamControl& control) {
       writer.write_u64(to_underlying(*request->anchor));
     }
   }
-  if (control.close_id) {
-    flags |= kHasCloseId;
-    writer.write_bytes(encode_message_id(*control.close_id));
-  } else if (!control.queued_closes.empty()) {
-    flags |= kHasCloseId;
-    writer.write_u8(static_cast<std::uint8_t>(control.queued_closes.size()));
-    for (const auto& [id, tag] : control.queued_closes)
-      writer.write_bytes(encode_message_id(id)).write_u64(to_underlying(tag));
-  }
-  if (const auto& statement = control.valve_statement) {
-    flags |= kHasValveStatement;
-    writer.write_u8(statement->open_command.has_value());
-    if (statement->open_command) writer.write_bytes(encode_message_id(*statement->open_command));
+  if (control.closed_valve_version) {
+    flags |= kHasValveVersion;
+    writer.write_bytes(encode_valve_version(*control.closed_valve_version));
   }
   if (const auto& clock = control.clock) {
     flags |= kHasClock;
@@ -176,7 +162,6 @@ Payload encode_stream_control(const StreamControl& control) {
     flags |= kHasDisk;
     writer.write_bytes(encode_disk_state(*control.disk))
         .write_u8(to_underlying(control.orphan_coverage));
-    if (control.status) writer.write_u32(control.mount_id);
   }
   std::ranges::copy(encode_integer<2>(flags), bytes.begin());
   return bytes;
@@ -188,7 +173,7 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
   StreamControl control{.accepts_receipt = (flags & kAcceptsReceipt) != 0,
                         .is_ping = (flags & kIsPing) != 0};
   if (flags & kHasStatus) {
-    control.status = StreamStatus{read_message_id(reader), reader.read_u32(), read_instant(reader)};
+    control.status = StreamStatus{read_message_id(reader), reader.read_u32()};
     control.status->open_bounds = read_stream_bounds(reader);
     if (flags & kHasClosedEnd) {
       control.status->closed_end = read_message_id(reader);
@@ -202,20 +187,7 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
     if (flags & kIsUnordered) control.request->earliest_send_time = read_pump_time(reader);
     if (flags & kHasAnchor) control.request->anchor = StreamId{reader.read_u64()};
   }
-  if ((flags & kHasCloseId) && control.status) {
-    control.close_id = read_message_id(reader);
-  } else if (flags & kHasCloseId) {
-    const std::size_t close_count = reader.read_u8();
-    if (close_count == 0 || close_count > QueuedCloses::capacity()) return std::nullopt;
-    control.queued_closes.resize(close_count);
-    for (QueuedClose& close : control.queued_closes)
-      close = {read_message_id(reader), RequestTag{reader.read_u64()}};
-  }
-  if (flags & kHasValveStatement) {
-    control.valve_statement =
-        reader.read_u8() != 0 ? ValveStatement{read_message_id(reader)} : ValveStatement{};
-  }
-  control.is_valve_query = (flags & kIsValveQuery) != 0;
+  if (flags & kHasValveVersion) control.closed_valve_version = read_valve_version(reader);
   if (flags & kHasClock) {
     control.clock =
         StreamClock{Uptime{reader.read_u32()}, read_pump_time(reader), read_instant(reader)};
@@ -231,7 +203,6 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
   if (flags & kHasDisk) {
     control.disk = read_disk_state(reader);
     control.orphan_coverage = OrphanCoverage{reader.read_u8()};
-    if (control.status) control.mount_id = reader.read_u32();
   }
   if (!reader.is_complete()) return std::nullopt;
   return control;

@@ -9,8 +9,8 @@
 
 #include "core/base/time.h"
 #include "core/transport/device_report.h"
-#include "core/transport/request_tag.h"
 #include "core/transport/stream_clock.h"
+#include "core/transport/valve_version.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
@@ -72,8 +72,6 @@ struct StreamStatus {
   MessageId position;
   /// UpHeader::counter or DownHeader::timestamp of the latest segment received; 0 if none is new.
   std::uint32_t echo = 0;
-  /// The receiver's clock. A pump derives valve deadlines from a controller's.
-  Instant time{};
   /// Set if the requested stream is closed: it holds the messages before this id, and no others.
   std::optional<MessageId> closed_end;
   /// Of the stream of `position`, and of that of `closed_end`.
@@ -82,12 +80,6 @@ struct StreamStatus {
 
   /// Returns kQueued unless the receiver has passed the message `id`.
   MessageState get_message_state(MessageId id) const;
-};
-
-/// From a controller that has no valve report from its outbox's head on.
-struct ValveStatement {
-  /// The command that holds the valve open; empty if the valve is closed.
-  std::optional<MessageId> open_command;
 };
 
 /// Names a controller's sequence numbers. It is random for each empty disk; a copy has the same.
@@ -172,44 +164,25 @@ struct BackfillAnswer {
   std::uint16_t echo = 0;
 };
 
-/// A close that a controller applies ahead of the stream, unless it knows `tag`.
-struct QueuedClose {
-  MessageId id;
-  RequestTag tag{};
-};
-
-/// Newest first.
-using QueuedCloses = StaticVector<QueuedClose, 8>;
-
 struct StreamControl {
   std::optional<StreamStatus> status;
   std::optional<StreamRequest> request;
   /// No message waits for the request, so a pump may confirm it with a receipt, which is cheaper.
   /// Without a request, it asks the pump to confirm the report, which sets it in its answer.
-  /// With a pump's request, it asks for `report` and `disk`.
   bool accepts_receipt = false;
-  /// With a controller's status: a close that it has applied but not stored.
-  std::optional<MessageId> close_id;
-  /// With a pump's request. At the expected or the requested position, the controller applies the
-  /// first that is no duplicate.
-  QueuedCloses queued_closes;
-  /// With a controller's status, whenever it can make one.
-  std::optional<ValveStatement> valve_statement;
-  /// From a pump: asks for a status as soon as it can have a `valve_statement`.
-  bool is_valve_query = false;
+  /// With a controller's status, if its valve is closed. It saves the pump a query in each session.
+  std::optional<ValveVersion> closed_valve_version;
   /// From a controller: that of the stream of its outbox's head. From a pump: the origin of the
   /// stream of its position.
   std::optional<StreamClock> clock;
   std::optional<DeviceReport> report;
   /// From a pump: asks for a PingReply.
   bool is_ping = false;
-  /// With a controller's request or query, and with a `report` that the pump has asked for. With a
-  /// pump's query: the disk that the query is meant for.
+  /// With a controller's request or query. With a pump's query: the disk that the query is meant
+  /// for.
   std::optional<DiskState> disk;
   /// With a controller's `disk`.
   OrphanCoverage orphan_coverage{};
-  /// With a controller's `disk` and `status`. See ControllerNode::set_mount_id().
-  std::uint32_t mount_id = 0;
   /// `clock` then belongs to its message `first`. With a `request`, it only states the range of a
   /// refill, and gets no answer.
   std::optional<BackfillQuery> backfill_query;

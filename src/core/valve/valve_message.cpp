@@ -6,6 +6,10 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::uint8_t kVersion = 2;
+/// That of a command whose tag is followed by flags and valve versions.
+constexpr std::uint8_t kConditionalVersion = 3;
+constexpr std::uint8_t kHasIfVersion = 0x01;
+constexpr std::uint8_t kHasMinVersion = 0x02;
 /// Stored commands and reports may have this version.
 constexpr std::uint8_t kUntaggedVersion = 1;
 
@@ -33,16 +37,15 @@ bool ValveCommand::is_valid() const {
 Payload encode_valve_command(const ValveCommand& command) {
   Payload bytes;
   Writer(bytes)
-      .write_u8(kVersion)
+      .write_u8(kConditionalVersion)
       .write_u8(to_underlying(command.action))
       .write_u32(static_cast<std::uint32_t>(command.duration.count()))
       .write_u32(static_cast<std::uint32_t>(command.expiry.count()))
-      .write_bytes(encode_request_tag(command.request_tag));
-  if (command.times) {
-    Writer(bytes)
-        .write_bytes(encode_instant(command.times->accepted_at))
-        .write_bytes(encode_instant(command.times->expires_at))
-        .write_u8(command.times->may_precede_handover);
+      .write_bytes(encode_request_tag(command.request_tag))
+      .write_u8(static_cast<std::uint8_t>((command.if_version ? kHasIfVersion : 0) |
+                                          (command.min_version ? kHasMinVersion : 0)));
+  for (const auto& version : {command.if_version, command.min_version}) {
+    if (version) Writer(bytes).write_bytes(encode_valve_version(*version));
   }
   return bytes;
 }
@@ -52,9 +55,11 @@ std::optional<ValveCommand> parse_valve_command(ByteView bytes) {
   const std::uint8_t version = reader.read_u8();
   ValveCommand command{ValveAction{reader.read_u8()}, std::chrono::seconds{reader.read_u32()},
                        std::chrono::seconds{reader.read_u32()}};
-  const auto tag = read_request_tag(reader, version);
-  if (reader.get_remaining_size() > 0)
-    command.times = {read_instant(reader), read_instant(reader), reader.read_u8() != 0};
+  const bool has_flags = version == kConditionalVersion;
+  const auto tag = read_request_tag(reader, has_flags ? kVersion : version);
+  const std::uint8_t flags = has_flags ? reader.read_u8() : 0;
+  if (flags & kHasIfVersion) command.if_version = read_valve_version(reader);
+  if (flags & kHasMinVersion) command.min_version = read_valve_version(reader);
   if (!tag || !reader.is_complete() || !command.is_valid()) return std::nullopt;
   command.request_tag = *tag;
   return command;
@@ -78,7 +83,7 @@ std::optional<ValveReport> parse_valve_report(ByteView bytes) {
                      ValveOutcome{reader.read_u8()}};
   const auto tag = read_request_tag(reader, version);
   const bool is_reportable =
-      report.outcome == ValveOutcome::kUnreportedClosed ||
+      report.outcome == ValveOutcome::kUnknownClosed ||
       (report.outcome != ValveOutcome::kNone && report.outcome <= ValveOutcome::kDuplicate);
   if (!tag || !reader.is_complete() || report.action > ValveAction::kOpen || !is_reportable)
     return std::nullopt;

@@ -1,4 +1,4 @@
-// The payloads of MessageKind::kValve: commands from a pump and reports from a controller.
+// The payloads of MessageKind::kValve: commands in a pump's store, and a controller's reports.
 #pragma once
 
 #include <chrono>
@@ -7,43 +7,42 @@
 #include "core/base/time.h"
 #include "core/message.h"
 #include "core/transport/request_tag.h"
+#include "core/transport/valve_version.h"
 
 namespace fieldmesh {
 
 enum class ValveAction : std::uint8_t { kClose = 0, kOpen = 1 };
 
-/// What a controller did with a command. The values are stored and sent.
+/// What has become of a command. The values are stored and sent.
 enum class ValveOutcome : std::uint8_t {
   kNone = 0,
   kApplied = 1,
-  kExpired = 2,      // An open that arrived after its deadline.
-  kRefused = 3,      // It was malformed, or its duration was out of range.
+  kExpired = 2,      // An open that has not run before its expiry, or a restart of its pump.
+  kRefused = 3,      // It was never sent, and no longer can be.
   kElapsed = 4,      // An applied open, after which the valve closed at the end of the duration.
   kInterrupted = 5,  // An applied open, after which the valve closed because of a restart.
   kAbandoned = 6,    // An applied open, which Valve::abandon_opening() ended.
-  kCancelled = 7,    // Withdrawn by a client, or an open that a later close has overtaken.
+  kCancelled = 7,    // Withdrawn by a cancel, a later close or a possible move.
   kDuplicate = 8,    // A command whose request id the controller had already handled.
-  // The next two exist only on a pump.
-  kUnreported = 9,  // The report went to another pump, or was lost with a disk.
-  kUncertain = 10,  // None yet, but it may have run under a disk that is now lost.
-  // It may have run, and the valve has since been closed. A controller reports it if it has
-  // restarted between the write of an open and the record that the valve has moved.
-  kUnreportedClosed = 11,
+  // The others arise only on a pump.
+  kUnknown = 9,             // It may have run, and no longer can.
+  kUncertain = 10,          // None yet. The command was queued at a restore.
+  kUnknownClosed = 11,      // As kUnknown. Only versions up to 0.3.0 have stored and reported it.
+  kVersionConflict = 12,    // The valve has left ValveCommand::if_version.
+  kPrecedesBoot = 13,       // An open that may be older than the controller's boot.
+  kPrecedesOtherPump = 14,  // An open that may be older than another pump's command.
+  // kUnknown, after which the pump has learned of kApplied, kElapsed, kInterrupted or kAbandoned.
+  kLateApplied = 15,
+  kLateElapsed = 16,
+  kLateInterrupted = 17,
+  kLateAbandoned = 18,
 };
 
-/// The last field of a command and of a report.
+constexpr bool is_end_of_opening(ValveOutcome outcome) {
+  return outcome >= ValveOutcome::kElapsed && outcome <= ValveOutcome::kAbandoned;
+}
+
 ByteBuffer<8> encode_request_tag(RequestTag tag);
-
-/// When the pump accepted an open and when it expires, as lower bounds on the controller's clock.
-struct OpenTimes {
-  /// Zero if it may precede the start of that clock.
-  Instant accepted_at{};
-  Instant expires_at{};
-  /// At `accepted_at`, the pump had no proof that the controller had left each other pump.
-  bool may_precede_handover = true;
-
-  bool operator==(const OpenTimes&) const = default;
-};
 
 struct ValveCommand {
   ValveAction action = ValveAction::kClose;
@@ -52,8 +51,10 @@ struct ValveCommand {
   /// An open expires this long after the pump accepted it. A close is then only overdue.
   std::chrono::seconds expiry{};
   RequestTag request_tag{};
-  /// Only in the transmission of an open that has a deadline.
-  std::optional<OpenTimes> times;
+  /// The client's condition: the command runs only at this version, by is_version_match().
+  std::optional<ValveVersion> if_version;
+  /// The last version that the pump knew at the acceptance. No transmission expects an earlier one.
+  std::optional<ValveVersion> min_version;
 
   /// True if `expiry`, and for kOpen `duration`, are between 1 s and their limits.
   bool is_valid() const;
@@ -64,15 +65,17 @@ Payload encode_valve_command(const ValveCommand& command);
 /// Returns nullopt unless the result is_valid().
 [[nodiscard]] std::optional<ValveCommand> parse_valve_command(ByteView bytes);
 
-/// Sent to the pump. It also stands for the command in the controller's inbox.
+/// Sent to the pump. It also stands for the command in the controller's inbox, whose log takes the
+/// last bytes for the tag.
 struct ValveReport {
   MessageId command_id;
   ValveAction action = ValveAction::kClose;
   ValveOutcome outcome = ValveOutcome::kNone;
   RequestTag request_tag{};
 
-  bool is_applied_open() const {
-    return action == ValveAction::kOpen && outcome == ValveOutcome::kApplied;
+  /// True if the report proves that its command has run. No other report proves anything.
+  bool is_applied() const {
+    return outcome == ValveOutcome::kApplied || is_end_of_opening(outcome);
   }
 };
 
