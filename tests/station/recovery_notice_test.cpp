@@ -100,6 +100,23 @@ TEST_F(RecoveryNoticeTest, RangesOfARevokedPumpAreNotPartOfIt) {
   EXPECT_EQ(load_notice().sites.at(kSource).lost.message_count, 10);
 }
 
+TEST_F(RecoveryNoticeTest, CountsEvictedMessagesOnlyIfTheyMayPrecedeTheLoss) {
+  store->get_disk_loss_log().report_replacement();
+  commit_batch({.ranges = {make_reading_range(kMissing, 0, 10, kUnknownStream),
+                           make_reading_range(kStored, 10, 5000),
+                           make_reading_range(kMissing, 5000, 5001, kUnknownStream)}});
+  EXPECT_EQ(load_notice().sites.at(kSource).lost.message_count, 10);
+}
+
+TEST_F(RecoveryNoticeTest, RevokedControllerIsUnknownOnlyIfItWasActiveAtTheBackup) {
+  Recovery recovery{{.started_at = kStartTime + 5h, .last_kept_at = kStartTime}};
+  ControllerTable table;
+  table.entries[NodeId{8}] = {ControllerState::kRevoked, kStartTime - 1min};
+  table.entries[NodeId{9}] = {ControllerState::kRevoked, kStartTime - 24h};
+  recovery.add_unreported_controllers(table);
+  EXPECT_THAT(recovery.sites, testing::ElementsAre(testing::Key(NodeId{8})));
+}
+
 TEST_F(RecoveryNoticeTest, LaterRollbackReplacesIt) {
   commit_inventory();
   refill_messages(10, 20);
@@ -144,7 +161,7 @@ TEST_F(RecoveryNoticeTest, NamesTheValvesThatThisLossHasClosed) {
     return message;
   };
   commit_batch({.messages = {make_report(1, 7, kStartTime), make_report(2, 8, clock.time)}});
-  EXPECT_THAT(describe_recovery(load_notice(), sites), HasSubstr("it has closed 1 (8 \"Weir\")"));
+  EXPECT_THAT(describe_recovery(load_notice(), sites), HasSubstr("so far 1 (8 \"Weir\")"));
 }
 
 }  // namespace

@@ -122,6 +122,17 @@ TEST_F(StoredCoverageTest, PagesListEachControllerOnce) {
   EXPECT_THAT(ids, ElementsAre(0, 3, 4, 5, 6));
 }
 
+TEST_F(StoredCoverageTest, PageEndsAfterAControllerWithALongHistory) {
+  std::vector ranges{make_reading_range(kStored, 0, 1)};
+  ranges.front().source = NodeId{8};
+  for (std::uint32_t boot = 0; boot < 5000; ++boot)
+    ranges.push_back(make_reading_range(kStored, boot, boot + 1, StreamId{(boot + 1) << 12U}));
+  commit_ranges(ranges);
+  const Json page = query_coverage(reader, sites, NodeId{1}, {});
+  EXPECT_EQ(page.at("controllers").size(), 1);
+  EXPECT_EQ(page.at("has_more"), true);
+}
+
 TEST_F(StoredCoverageTest, LossAlarmsForAWeekAndItsCountersNeverFall) {
   commit_ranges(
       {make_reading_range(kMissing, 0, 30, kUnknownStream), make_reading_range(kStored, 30, 40)});
@@ -159,6 +170,8 @@ TEST_F(StoredCoverageTest, CandidatesIncludeEverySourceWithAnAlarm) {
         range.source = NodeId{source};
         range.first_sent_at = range.last_sent_at = range.detected_at =
             to_pump_time(kStartTime.time_since_epoch() + 1h * ranges.size());
+        // A recent first range would make every source a candidate.
+        if (boot == 1) range.detected_at = {};
       }
     }
   }
@@ -168,7 +181,7 @@ TEST_F(StoredCoverageTest, CandidatesIncludeEverySourceWithAnAlarm) {
   std::size_t alarm_count = 0;
   for (const NodeId source : list_range_sources(reader, kNoNode, SIZE_MAX)) {
     if (std::ranges::all_of(load_coverage(reader, source), [](const StoredInterval& interval) {
-          return interval.alarm == CoverageAlarm::kNone;
+          return interval.alarm == CoverageAlarm::kNone || interval.detected_at == PumpTime{};
         })) {
       continue;
     }
@@ -176,6 +189,7 @@ TEST_F(StoredCoverageTest, CandidatesIncludeEverySourceWithAnAlarm) {
     EXPECT_TRUE(std::ranges::binary_search(candidates, source)) << to_underlying(source);
   }
   EXPECT_GT(alarm_count, kSourceCount / 4);
+  EXPECT_LT(candidates.size(), kSourceCount * 3 / 4);
 }
 
 TEST_F(StoredCoverageTest, AlarmCostDoesNotDependOnOlderRanges) {
