@@ -182,6 +182,7 @@ void CommandMethods::store_restore_closes() {
   for (const NodeId id : std::exchange(unstored_close_ids_, {})) {
     // A close is sent even if it cannot be stored, and a revoked controller needs none.
     if (!node_.stage_valve_command(id, kCloseCommand)) continue;
+    store_.get_disk_loss_log().report_closed_valve(id);
     node_.get_staged_commands().await_commit([this, id](bool is_stored) {
       if (!is_stored) unstored_close_ids_.insert(id);
     });

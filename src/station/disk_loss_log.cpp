@@ -108,6 +108,8 @@ bool DiskLossLog::is_new_loss(const Database& database, const std::optional<Disk
 
 void DiskLossLog::insert_loss(Database& database, WallTime now) const {
   database.execute_statement("DELETE FROM refills");
+  // A counter that fell to an earlier value would look like a reset and further losses.
+  database.execute_statement("UPDATE loss_totals SET lost_count = 0, recovered_count = 0");
   database.execute_statement(
       "REPLACE INTO disk_loss (rowid, started_at_ms, updated_at_ms, last_kept_cursor,"
       "                        last_kept_at_ms, is_empty) "

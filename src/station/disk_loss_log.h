@@ -37,7 +37,7 @@ class DiskLossLog {
 
   /// The host knows that the database was restored or replaced. The next commit records that.
   void report_replacement() { is_replaced_ = true; }
-  /// The pump has closed the valve of `controller` because of that.
+  /// The pump has queued a close for the valve of `controller` because of that.
   void report_closed_valve(NodeId controller) { closed_valve_ids_.insert(controller); }
 
   /// Call it in the transaction of `batch`, before its ranges are written.

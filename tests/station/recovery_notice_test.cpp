@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "station/service/reading_alarms.h"
 #include "station/station_fixture.h"
 
 namespace fieldmesh::station {
@@ -129,6 +130,7 @@ TEST_F(RecoveryNoticeTest, LaterRollbackReplacesIt) {
   EXPECT_EQ(notice.at("recovered_count"), 0);
   EXPECT_EQ(notice.at("awaited_count"), 5);
   EXPECT_EQ(notice.at("lost_count"), 0);
+  EXPECT_EQ(load_reading_losses(reader, clock.time).lost_count, 0) << "a counter falls only to 0";
 }
 
 TEST_F(RecoveryNoticeTest, ControllerThatReturnsLateContinuesIt) {
