@@ -112,6 +112,7 @@ class PumpRole final : public NodeRole {
     if (method == "confirm_restore") return confirm_restore(request);
     if (method == "cursor_ranges") return list_cursor_ranges(request);
     if (method == "prune") return prune_inbox(request);
+    if (method == "prune_commands") return prune_commands(request);
     return commands_.execute_method(method, request);
   }
 
@@ -215,6 +216,14 @@ class PumpRole final : public NodeRole {
                          fmt::format("a restore has reused through={}; pass the boot in which it "
                                      "was read",
                                      to_underlying(through)));
+  }
+
+  Json prune_commands(Request& request) {
+    const auto first_position = request.take_required<std::uint64_t>("first");
+    const WallTime cutoff{
+        std::chrono::milliseconds(request.take_required<std::uint64_t>("before_us") / 1000)};
+    request.reject_unknown_fields();
+    return {{"deleted_count", store_.prune_commands({first_position, cutoff})}};
   }
 
   Json prune_inbox(Request& request) {

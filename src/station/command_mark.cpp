@@ -13,7 +13,8 @@ StreamId query_command_stream(const Database& database, std::uint64_t position) 
 CommandMark query_command_mark(const Database& database) {
   const auto position = database.query_integer<std::uint64_t>("SELECT max(position) FROM commands");
   return {position, query_command_stream(database, position),
-          database.query_integer<std::uint64_t>("SELECT count(*) FROM commands WHERE state = ?",
+          database.query_integer<std::uint64_t>("SELECT pruned_failure_count + (SELECT count(*) "
+                                                "FROM commands WHERE state = ?) FROM inbox_pruning",
                                                 MessageState::kFailed),
           database.query_integer<std::uint64_t>("SELECT count(*) FROM controllers")};
 }

@@ -5,23 +5,23 @@
 
 namespace fieldmesh::station {
 
-/// The commands at the positions from `first` on that one transaction examines.
-inline constexpr std::uint64_t kCommandPageSize = 100;
-
+/// As many consecutive commands as one short transaction can delete.
 struct CommandPage {
-  std::uint64_t first = 0;
+  static constexpr std::uint64_t kSize = 50;
+
+  std::uint64_t first_position = 0;
   /// Only commands that were last changed before this time are deleted.
-  WallTime before;
+  WallTime cutoff;
 };
 
-/// Returns the first page from `page.first` on that has a command, unless that command is too new.
-std::optional<CommandPage> find_command_page(const Database& database, CommandPage page);
+/// Returns the pages with commands that delete_commands() would delete, and the number of those.
+/// It holds no read transaction for longer than one page.
+std::vector<std::pair<CommandPage, std::size_t>> list_prunable_pages(const Database& database,
+                                                                     WallTime cutoff, WallTime now);
 
-/// Pruning keeps each controller's last 10 valve commands and last 10 messages, its last valve
-/// command with an effect, and every command without an outcome or a plausible date.
-std::size_t count_prunable_commands(const Database& database, const CommandPage& page);
-
-/// Deletes those commands, but keeps their request ids in use. Returns their number.
+/// Keeps each controller's last 10 valve commands and last 10 messages, its last valve command with
+/// an effect, and every command without an outcome or a plausible date. The request ids of the
+/// others stay in use. Returns the number deleted. Call it in a transaction.
 std::size_t delete_commands(Database& database, const CommandPage& page);
 
 }  // namespace fieldmesh::station

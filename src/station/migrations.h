@@ -201,6 +201,10 @@ CREATE TABLE refills (
   last_sent_ms      INTEGER NOT NULL DEFAULT 0,
   is_valve_closed   INTEGER NOT NULL DEFAULT 0
 ) STRICT;
+
+-- The failed commands that are pruned. A pruned command's request id moves to cancel_requests, with
+-- the destination 0.
+ALTER TABLE inbox_pruning ADD COLUMN pruned_failure_count INTEGER NOT NULL DEFAULT 0;
 )sql";
 
 /// The script at index N migrates version N to version N + 1.

@@ -424,7 +424,9 @@ std::vector<Command> SqlitePumpStore::list_unreported_commands(NodeId destinatio
 
 std::optional<NodeId> SqlitePumpStore::find_cancel(std::string_view request_id) const {
   Query query = database_.start_query(
-      "SELECT destination FROM cancel_requests WHERE request_id = ?", to_bytes(request_id));
+      "SELECT destination FROM cancel_requests "
+      "WHERE request_id IN (?1, (SELECT request_id FROM request_aliases WHERE alias = ?1))",
+      to_bytes(request_id));
   if (!query.fetch_row()) return std::nullopt;
   return query.get_integer<NodeId>(0);
 }
@@ -433,6 +435,12 @@ std::optional<InboxMessage> SqlitePumpStore::read_inbox(InboxCursor cursor) cons
   const auto messages = query_inbox(database_, {.after = cursor, .max_count = 1});
   if (messages.empty()) return std::nullopt;
   return messages.front().message;
+}
+
+std::size_t SqlitePumpStore::prune_commands(const CommandPage& page) {
+  std::size_t deleted_count = 0;
+  database_.run_transaction([&] { deleted_count = delete_commands(database_, page); });
+  return deleted_count;
 }
 
 Result<std::size_t> SqlitePumpStore::prune_inbox(InboxCursor last, std::uint32_t max_count) {

@@ -5,6 +5,7 @@
 #include "host/result.h"
 #include "pump/pump_store.h"
 #include "station/command_mark.h"
+#include "station/command_pruning.h"
 #include "station/disk_loss_log.h"
 #include "station/reading_cursor.h"
 
@@ -48,6 +49,8 @@ class SqlitePumpStore final : public PumpStore {
   /// Deletes the oldest messages up to and including `last`, but at most `max_count`, which bounds
   /// the time that the node waits. Returns the number deleted. Later messages reuse the space.
   [[nodiscard]] Result<std::size_t> prune_inbox(InboxCursor last, std::uint32_t max_count);
+  /// Returns the number that delete_commands() has deleted.
+  std::size_t prune_commands(const CommandPage& page);
 
   /// Call it if another database may have used the cursors after the initial one. If the disk
   /// refuses the new range, it is part of the next successful commit.
@@ -82,6 +85,7 @@ class SqlitePumpStore final : public PumpStore {
   /// Returns the command with this Command::request_id, or nullopt if that is empty or unknown.
   std::optional<Command> find_request(std::string_view request_id) const;
   /// Returns the destination of the cancel with this CancelRequest::request_id, if there is one.
+  /// The id of a pruned command gives kNoNode.
   std::optional<NodeId> find_cancel(std::string_view request_id) const;
 
  private:

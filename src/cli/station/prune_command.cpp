@@ -19,8 +19,11 @@ void run_prune(const PruneOptions& options, const PumpDirectory& directory, Outp
   if (cutoff > get_system_time()) throw ServiceError(kBadRequest, "--before is in the future");
   Pruning pruning(directory, cutoff, options.overrides);
   const auto describe_selection = [&] {
-    return fmt::format("{} messages received before {}", pruning.get_selected_count(),
-                       format_time(cutoff));
+    const std::uint64_t command_count = pruning.get_selected_command_count();
+    return fmt::format(
+        "{} messages received{} before {}", pruning.get_selected_count(),
+        command_count > 0 ? fmt::format(" and {} commands finished", command_count) : "",
+        format_time(cutoff));
   };
   if (!options.is_dry_run && !options.is_confirmed && !pruning.is_complete()) {
     unwrap_result(
@@ -29,8 +32,9 @@ void run_prune(const PruneOptions& options, const PumpDirectory& directory, Outp
   ProgressBar report_progress("Deleting");
   while (!options.is_dry_run && !pruning.is_complete()) {
     pruning.delete_next_batch();
-    report_progress(pruning.get_deleted_count(),
-                    std::max<std::size_t>(pruning.get_selected_count(), 1));
+    report_progress(pruning.get_deleted_count() + pruning.get_deleted_command_count(),
+                    std::max<std::size_t>(
+                        pruning.get_selected_count() + pruning.get_selected_command_count(), 1));
   }
 
   std::string text =
@@ -47,6 +51,8 @@ void run_prune(const PruneOptions& options, const PumpDirectory& directory, Outp
   }
   output.print_result({{"selected_count", pruning.get_selected_count()},
                        {"deleted_count", pruning.get_deleted_count()},
+                       {"selected_command_count", pruning.get_selected_command_count()},
+                       {"deleted_command_count", pruning.get_deleted_command_count()},
                        {"unpublished_count", pruning.get_unpublished_count()},
                        {"doubtful_count", pruning.get_doubtful_count()}},
                       text);
@@ -55,7 +61,8 @@ void run_prune(const PruneOptions& options, const PumpDirectory& directory, Outp
 }  // namespace
 
 void add_prune_command(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand("prune", "Delete old readings from a running pump");
+  CLI::App& command =
+      *parent.add_subcommand("prune", "Delete old readings and commands from a running pump");
   auto& options = bind_station_action(command, run_prune);
   command
       .add_option("--before", options.cutoff, "Such as 2027-01-08 (UTC) or 2027-01-08T06:00:00Z")
@@ -66,7 +73,7 @@ void add_prune_command(CLI::App& parent) {
   command.add_flag(
       "--trust-clock", options.overrides.trusts_clock,
       "Also delete readings whose dates a step of the clock or a reboot puts in doubt");
-  command.add_flag("--dry-run", options.is_dry_run, "Only count the readings");
+  command.add_flag("--dry-run", options.is_dry_run, "Only count the readings and commands");
   command.add_flag("-y,--yes", options.is_confirmed, "Do not ask for confirmation");
 }
 

@@ -2,6 +2,7 @@
 
 #include "pump/clone_detector.h"
 #include "pump/pump_store.h"
+#include "station/outcome_lists.h"
 #include "station/service/device_list.h"
 
 namespace fieldmesh::station {
@@ -30,14 +31,14 @@ std::vector<NodeId> query_interrupted_ids(const Database& database, WallTime now
   // A command from before the restart that had no effect does not clear the alarm. The named
   // indexes keep the planner from scanning every command.
   for (Query row = database.start_query(
-           "SELECT destination FROM commands AS last INDEXED BY interrupted_commands "
-           "WHERE valve_outcome = 5 AND updated_at_ms > ? AND NOT EXISTS ("
-           "  SELECT 1 FROM commands INDEXED BY commands_by_kind"
-           "  WHERE destination = last.destination AND kind = last.kind"
-           "  AND position > last.position"
-           "  AND (created_at_ms >= last.updated_at_ms OR valve_outcome NOT IN (?, ?, ?, ?)))",
-           now - kIncidentAlarmDuration, ValveOutcome::kExpired, ValveOutcome::kRefused,
-           ValveOutcome::kCancelled, ValveOutcome::kDuplicate);
+           fmt::format("SELECT destination FROM commands AS last INDEXED BY interrupted_commands "
+                       "WHERE valve_outcome = 5 AND updated_at_ms > ? AND NOT EXISTS ("
+                       "  SELECT 1 FROM commands INDEXED BY commands_by_kind"
+                       "  WHERE destination = last.destination AND kind = last.kind"
+                       "  AND position > last.position"
+                       "  AND (created_at_ms >= last.updated_at_ms OR valve_outcome NOT IN ({})))",
+                       list_outcomes_without_effect()),
+           now - kIncidentAlarmDuration);
        row.fetch_row();) {
     ids.insert(row.get_integer<NodeId>(0));
   }
