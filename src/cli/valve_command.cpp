@@ -33,6 +33,8 @@ struct ValveOptions {
   std::optional<std::int64_t> duration_s;  // Set for `open` only.
   std::optional<std::int64_t> expiry_s;
   std::optional<std::string> request_id;
+  std::optional<std::string> if_version;
+  std::optional<std::string> message_id;
   bool should_wait = false;
   std::chrono::steady_clock::time_point issued_at = std::chrono::steady_clock::now();
 };
@@ -85,6 +87,8 @@ Json build_request(const ValveOptions& options, const NodeConnection& connection
   if (options.duration_s) request["duration_s"] = *options.duration_s;
   if (options.expiry_s) request["expiry_s"] = *options.expiry_s;
   if (options.request_id) request["request_id"] = *options.request_id;
+  if (options.if_version) request["if_version"] = *options.if_version;
+  if (options.message_id) request["message_id"] = *options.message_id;
   // A close needs no date, and must also reach a pump that is not upgraded yet.
   if (options.method != "valve_close") {
     client::add_wait_time({options.issued_at, options.issued_at}, connection.get_accept_time(),
@@ -140,9 +144,11 @@ Result<Json> command_pump_group(const ValveOptions& options, const std::string& 
   FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites,
                        load_sites(options, connection, greeting.node));
   client::ValveClient valves = connection.create_valve_client(greeting.node, sites);
-  FIELDMESH_TRY_ASSIGN(Json result,
-                       valves.send_to_group(options.block, build_request(options, connection))
-                           .map_error(NodeConnection::convert_error));
+  Json request = build_request(options, connection);
+  FIELDMESH_TRY(valves.add_default_version(request).map_error(NodeConnection::convert_error));
+  FIELDMESH_TRY_ASSIGN(
+      Json result,
+      valves.send_to_group(options.block, request).map_error(NodeConnection::convert_error));
   if (options.should_wait) wait_for_outcomes(valves, options.timeout_s, progress, result);
   wait_for_dating_margin(options, connection);
   return result;
@@ -203,10 +209,14 @@ Result<> run_on_group(const ValveOptions& options, Output& output) {
 Result<> send_command(const ValveOptions& options, NodeConnection& connection,
                       client::ValveClient& valves, const Json& request, Output& output) {
   const NodeId controller = request.at("controller");
-  const auto add_status_hint = [controller](Error error) {
+  const auto add_status_hint = [&](Error error) {
     if (error.kind == ErrorKind::kFailure) {
       error.message += fmt::format(
           "; `fieldmesh valve status {}` shows whether the pump stored the command", controller);
+      if (request.contains("if_version") && !options.if_version) {
+        error.message += fmt::format(", and a retry with --if-version '{}' cannot run it twice",
+                                     request.at("if_version").get<std::string>());
+      }
     }
     return error;
   };
@@ -237,8 +247,9 @@ Result<> print_local_state(NodeConnection& connection, Output& output) {
 Result<> print_valve_status(NodeConnection& connection, const Json& request, Output& output) {
   FIELDMESH_TRY_ASSIGN(const Json status, send_request(connection, request));
   std::string text =
-      fmt::format("Valve {}: {}{}. Commands, newest first:", request.at("controller").dump(),
-                  describe_valve_state(status.at("valve_state")), describe_duplicate(status));
+      fmt::format("Valve {}: {}{}.{} Commands, newest first:", request.at("controller").dump(),
+                  describe_valve_state(status.at("valve_state")), describe_duplicate(status),
+                  describe_valve_evidence(status.at("valve_state")));
   for (const Json& command : status.at("commands")) text += '\n' + describe_valve_command(command);
   if (status.at("commands").empty()) text += " none";
   output.print_result(status, text);
@@ -268,6 +279,7 @@ Result<> run_valve_command(const ValveOptions& options, Output& output) {
   request["controller"] = *controller;
   FIELDMESH_TRY(
       valves.check_controller(*controller, request).map_error(NodeConnection::convert_error));
+  FIELDMESH_TRY(valves.add_default_version(request).map_error(NodeConnection::convert_error));
   Result<> result = options.method == "valve_status" || options.method == "valve_cancel"
                         ? print_valve_status(connection, request, output)
                         : send_command(options, connection, valves, request, output);
@@ -354,6 +366,11 @@ void add_request_id_option(CLI::App& command, ValveOptions& options) {
 ValveOptions& add_action_options(CLI::App& command) {
   ValveOptions& options = add_valve_options(command);
   add_request_id_option(command, options);
+  command
+      .add_option("--if-version", options.if_version,
+                  "Act only at this version or version_token of `valve status --json` (default: an "
+                  "open reads it now, and a close has no condition)")
+      ->type_name("VERSION");
   command.add_flag("--wait", options.should_wait, "Wait until each controller reports the outcome");
   return options;
 }
@@ -376,7 +393,10 @@ void add_valve_command(CLI::App& parent) {
   add_action_options(*valve.add_subcommand("close", "Close a valve, a block or all valves"));
 
   CLI::App& cancel = *valve.add_subcommand("cancel", "Withdraw a valve's queued commands");
-  add_request_id_option(cancel, add_valve_options(cancel));
+  ValveOptions& cancel_options = add_valve_options(cancel);
+  add_request_id_option(cancel, cancel_options);
+  cancel.add_option("--message-id", cancel_options.message_id, "Withdraw only this command")
+      ->type_name("ID");
   add_valve_options(*valve.add_subcommand(
       "status", "Show a valve's position, and on a pump its recent commands"));
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include <map>
 #include <set>
 
 namespace fieldmesh {
@@ -17,6 +18,20 @@ std::string format_device(const Json& id, const std::string& site) {
   return id.dump() + (site.empty() ? "" : " " + site);
 }
 
+/// Returns the state, with why it was cancelled or what the pump has learned since.
+std::string describe_command_state(const Json& command) {
+  static const std::map<Json, std::string> reasons{
+      {"version_conflict", ", because the valve has had another command"},
+      {"controller_restart", ", because the controller has restarted"},
+      {"other_pump", ", because another pump has moved the valve"}};
+  std::string text = command.at("state");
+  if (const auto reason = reasons.find(command.value("reason", Json())); reason != reasons.end())
+    text += reason->second;
+  if (const Json outcome = command.value("late_outcome", Json()); !outcome.is_null())
+    text += ", later reported as " + outcome.get<std::string>();
+  return text;
+}
+
 }  // namespace
 
 std::string describe_duplicate(const Json& reply) {
@@ -28,12 +43,15 @@ std::string describe_valve_command(const Json& command) {
   text += command.at("action") == "open"
               ? fmt::format("  open for {} s: ", command.at("duration_s").get<int>())
               : "  close: ";
-  text += command.at("state").get<std::string>();
+  text += describe_command_state(command);
   if (command.at("state") == "queued" && command.at("action") == "open")
     text += ", expires " + format_local_time(command.at("expires_us"));
   if (command.at("closed_by") == "duration") text += ", closed at the end of its duration";
   if (command.at("closed_by") == "restart") text += ", closed by a restart of the controller";
   if (command.at("closed_by") == "failsafe") text += ", closed by the controller's fail-safe";
+  // Only a queued command can be the subject of `valve cancel --message-id`.
+  if (command.at("state") == "queued")
+    text += ", message id " + command.at("message_id").get<std::string>();
   return text + describe_duplicate(command);
 }
 
@@ -47,6 +65,15 @@ std::string describe_valve_state(const Json& state) {
   return text;
 }
 
+std::string describe_valve_evidence(const Json& state) {
+  std::string text;
+  if (const Json time_us = state.value("observed_us", Json()); !time_us.is_null())
+    text += fmt::format(" Observed {}.", format_local_time(time_us));
+  if (const Json version = state.value("version", Json()); !version.is_null())
+    text += fmt::format(" Version {}.", version.get<std::string>());
+  return text;
+}
+
 std::string describe_valve_group(const Json& result) {
   std::string text;
   std::set<NodeId> ids;
@@ -55,7 +82,7 @@ std::string describe_valve_group(const Json& result) {
     text += format_device(valve.at("controller"), valve.at("site")) + ": ";
     if (valve.contains("error")) text += "error: " + valve["error"].value("message", "");
     if (valve.contains("command"))
-      text += valve["command"].value("state", "") + describe_duplicate(valve["command"]);
+      text += describe_command_state(valve["command"]) + describe_duplicate(valve["command"]);
     if (valve.contains("valve_state")) text += describe_valve_state(valve["valve_state"]);
     text += describe_duplicate(valve) + '\n';
   }

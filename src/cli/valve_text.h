@@ -9,6 +9,8 @@ namespace fieldmesh {
 std::string describe_duplicate(const client::Json& reply);
 std::string describe_valve_command(const client::Json& command);
 std::string describe_valve_state(const client::Json& state);
+/// Returns a sentence for each of `observed_us` and `version` that `state` has.
+std::string describe_valve_evidence(const client::Json& state);
 /// One line for each valve of a ValveClient's result, and one for the counts.
 std::string describe_valve_group(const client::Json& result);
 

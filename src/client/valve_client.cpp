@@ -1,10 +1,11 @@
 #include "client/valve_client.h"
 
 #include <map>
+#include <sstream>
 #include <utility>
+
 #include "client/request.h"
 #include "client/revocations.h"
-
 #include "host/text.h"
 
 namespace fieldmesh::client {
@@ -108,8 +109,11 @@ Json merge_group_results(const std::vector<Json>& results) {
   std::map<NodeId, const Json*> valves;
   std::set<NodeId> covered_ids;
   std::set<NodeId> unlisted_ids;
+  std::vector<std::string> tokens;
   bool has_site_list = false;
   for (const Json& result : results) {
+    if (const Json token = result.value("version_token", Json()); !token.is_null())
+      tokens.push_back(token);
     unlisted_ids.merge(result.at("unlisted_controllers").get<std::set<NodeId>>());
     has_site_list = has_site_list || result.at("has_site_list").get<bool>();
     for (const Json& valve : result.at("valves")) {
@@ -133,6 +137,7 @@ Json merge_group_results(const std::vector<Json>& results) {
   Json merged =
       make_group_result(results.front().at("block"), remaining, unlisted_ids, has_site_list);
   for (const auto& [id, valve] : valves) merged["valves"].push_back(*valve);
+  if (!tokens.empty()) merged["version_token"] = fmt::to_string(fmt::join(tokens, ","));
   count_valves(merged);
   return merged;
 }
@@ -158,29 +163,75 @@ Reply<void> ValveClient::check_controller(NodeId controller, const Json& request
       describe_foreign_controller(controller, site == sites_.end() ? nullptr : &*site));
 }
 
-Reply<Json> ValveClient::send_to_group(const ValveGroup& group, const Json& request) {
-  const std::string request_id = request.value("request_id", "");
-  if (request.contains("request_id") &&
-      (request_id.empty() || request_id.size() > kMaxGroupRequestIdBytes)) {
-    return tl::unexpected(RequestError{
-        "bad_request",
-        fmt::format("the request id of a group must have 1 to {} bytes", kMaxGroupRequestIdBytes)});
+Reply<void> ValveClient::add_default_version(Json& request) {
+  if (request.at("method") != "valve_open" || request.contains("if_version")) return {};
+  Json token;
+  if (request.contains("controller")) {
+    const Json query{{"method", "valve_status"}, {"controller", request.at("controller")}};
+    FIELDMESH_TRY_ASSIGN(Json status,
+                         client_.call_method<Json>(timeout_, &NodeClient::send_request, query));
+    token = status.at("valve_state")["version_token"];
+  } else {
+    FIELDMESH_TRY_ASSIGN(token, read_group_token());
   }
+  if (!token.is_null()) request["if_version"] = token;
+  return {};
+}
+
+// A group's token is a list of PUMP=TOKEN, with commas in between.
+Reply<Json> ValveClient::read_group_token() {
+  const auto reply = client_.call_method<Json>(timeout_, &NodeClient::send_request,
+                                               Json{{"method", "version_token"}});
+  if (!reply) return reply.error().code == kBadRequest ? Json() : reply;
+  return Json(fmt::format("{}={}", pump_id_, reply->at("version_token").get<std::string>()));
+}
+
+Reply<Json> ValveClient::make_member_request(Json request) const {
+  const auto reject_request = [](std::string message) {
+    return tl::unexpected(RequestError{kBadRequest, std::move(message)});
+  };
+  if (const std::size_t size = request.value("request_id", "-").size();
+      size == 0 || size > kMaxGroupRequestIdBytes) {
+    return reject_request(
+        fmt::format("the request id of a group must have 1 to {} bytes", kMaxGroupRequestIdBytes));
+  }
+  if (request.contains("message_id")) return reject_request("a group takes no message_id");
+  if (!request.contains("if_version")) return request;
+  if (request.at("method") != "valve_open")
+    return reject_request("a close of a group takes no if_version");
+  const std::string prefix = fmt::format("{}=", pump_id_);
+  std::istringstream entries(request.at("if_version").get<std::string>());
+  for (std::string entry; std::getline(entries, entry, ',');) {
+    if (!entry.starts_with(prefix)) continue;
+    request["if_version"] = entry.substr(prefix.size());
+    return request;
+  }
+  return reject_request(fmt::format(
+      "if_version must be the version_token of a group's status that includes pump {}", pump_id_));
+}
+
+Reply<Json> ValveClient::send_to_group(const ValveGroup& group, const Json& request) {
+  FIELDMESH_TRY_ASSIGN(const Json member_request, make_member_request(request));
+  const std::string request_id = request.value("request_id", "");
   FIELDMESH_TRY_ASSIGN(Json result, select_valves(group, request.at("method") == "valve_open"));
+  // The token precedes the states, so that it covers no command that they do not show.
+  if (request.at("method") == "valve_status") {
+    FIELDMESH_TRY_ASSIGN(result["version_token"], read_group_token());
+  }
   Json valves = std::exchange(result.at("valves"), Json::array());
   std::vector<Json> requests;
   for (const Json& valve : valves) {
     const NodeId controller = valve.at("controller");
-    requests.emplace_back(request)["controller"] = controller;
+    requests.emplace_back(member_request)["controller"] = controller;
     if (!request_id.empty())
       requests.back()["request_id"] = make_member_request_id(request_id, controller);
   }
 
   std::vector<Reply<Json>> replies = client_.send_requests(timeout_, requests);
-  const auto is_superseded = [](const Reply<Json>& reply) {
-    return !reply && reply.error().code == kSuperseded;
+  const auto is_outdated = [](const Reply<Json>& reply) {
+    return !reply && (reply.error().code == kSuperseded || reply.error().code == kVersionConflict);
   };
-  if (!replies.empty() && std::ranges::all_of(replies, is_superseded)) return replies.front();
+  if (!replies.empty() && std::ranges::all_of(replies, is_outdated)) return replies.front();
   auto next_reply = replies.begin();
   for (Json& valve : valves) {
     Reply<Json>& reply = *next_reply++;

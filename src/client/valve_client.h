@@ -27,12 +27,20 @@ class ValveClient {
   /// name an id that is revoked or has commands, or any id if there is no site list. A retry of a
   /// stored request may name any.
   [[nodiscard]] Reply<void> check_controller(NodeId controller, const Json& request);
-  /// Sends `request`, which names no controller, for each valve. A `request_id` covers them all.
+  /// Makes an open without `if_version` conditional on the present state of its controller, or of
+  /// its group if it names none. A close stays unconditional, so that no conflict can stop it.
+  [[nodiscard]] Reply<void> add_default_version(Json& request);
+  /// Sends `request`, which names no controller, for each valve. A `request_id` covers them all, as
+  /// does an open's `if_version`, which is the `version_token` of a group's status.
   [[nodiscard]] Reply<Json> send_to_group(const ValveGroup& group, const Json& request);
   /// Reloads the commands in `result` that have no outcome yet.
   [[nodiscard]] Reply<void> update_outcomes(Json& result);
 
  private:
+  /// Returns the group's `version_token`, or null if the node has none.
+  Reply<Json> read_group_token();
+  /// Returns the part of a group's `request` that is the same for each of this pump's valves.
+  Reply<Json> make_member_request(Json request) const;
   /// Returns the pump that the site list and `assignments_` give `site`; kNoNode for a pump's site.
   NodeId find_pump(const Site& site) const;
   /// Also loads `assignments_` and `revoked_ids_`.

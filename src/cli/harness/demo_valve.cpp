@@ -26,8 +26,12 @@ Result<std::string> DemoValve::poll_change() {
 Result<std::string> DemoValve::send_command() {
   FIELDMESH_TRY(pump_.connect_socket());
   FIELDMESH_TRY(controller_.connect_socket());
-  const Json request{
-      {"method", "valve_open"}, {"controller", controller_id_}, {"duration_s", duration_.count()}};
+  const Json query{{"method", "version_token"}};
+  FIELDMESH_TRY_ASSIGN(const Json token, pump_.call_method<Json>(&NodeClient::send_request, query));
+  const Json request{{"method", "valve_open"},
+                     {"controller", controller_id_},
+                     {"duration_s", duration_.count()},
+                     {"if_version", token.at("version_token")}};
   FIELDMESH_TRY(pump_.call_method<Json>(&NodeClient::send_request, request));
   return fmt::format("VALVE command from the pump: open at controller {} for {} s", controller_id_,
                      duration_.count());

@@ -11,14 +11,17 @@ Json parse_message_body(NodeId controller, client::Request& body) {
 
 Json parse_valve_body(client::Request& body) {
   const auto action = body.take_required<std::string>("action");
-  if (action == "close" || action == "cancel" || action == "status") {
-    return {{"method", "valve_" + action}};
-  }
-  if (action != "open")
+  if (action != "open" && action != "close" && action != "cancel" && action != "status")
     throw ServiceError(kBadRequest, "action must be open, close, cancel or status");
-
-  const auto duration_s = body.take_required<std::uint64_t>("duration_s");
-  Json request{{"method", "valve_open"}, {"duration_s", duration_s}};
+  Json request{{"method", "valve_" + action}};
+  if (action == "open" || action == "close") {
+    if (const auto version = body.take_optional<std::string>("if_version"))
+      request["if_version"] = *version;
+  } else if (const auto id = body.take_optional<MessageId>("message_id")) {
+    request["message_id"] = client::format_message_id(*id);
+  }
+  if (action != "open") return request;
+  request["duration_s"] = body.take_required<std::uint64_t>("duration_s");
   for (const char* name : {"expiry_s", "expires_us"}) {
     if (const auto value = body.take_optional<std::uint64_t>(name)) request[name] = *value;
   }
