@@ -90,12 +90,12 @@ def test_every_frame_type_is_known_and_no_length_causes_a_lua_error(tmp_path):
 
 def test_abnormal_frames_are_flagged(tmp_path):
     messages = {
-        "ce 000011 000001 0000" + "00" * 24: "",
-        "ce 000011 000001 00": "The length does not match the type",
-        "ce 000011 000001 0000" + "00" * 23: "The length does not match the type",
-        "ce 000011 000001 0000" + "00" * 25: "The length does not match the type",
+        "ee 000011 000001 0000" + "00" * 24: "",
+        "ee 000011 000001 00": "The length does not match the type",
+        "ee 000011 000001 0000" + "00" * 23: "The length does not match the type",
+        "ee 000011 000001 0000" + "00" * 25: "The length does not match the type",
         "": "The length does not match the type",
-        "ce 000012 000001 0000" + "00" * 24: "The source is not the transmitter",
+        "ee 000012 000001 0000" + "00" * 24: "The source is not the transmitter",
         "ff": "Unknown frame type",
     }
     path = write_capture(tmp_path / "abnormal.pcap", [bytes.fromhex(frame) for frame in messages])

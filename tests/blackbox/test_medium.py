@@ -26,7 +26,7 @@ def test_reports_its_address_and_a_summary(bin_directory, roster):
             host, port = start["address"].split(":")
             with socket.socket(type=socket.SOCK_DGRAM) as client:
                 client.sendto(b"not a message", (host, int(port)))
-            assert "protocol version 6" in medium.stderr.readline()
+            assert "protocol version 7" in medium.stderr.readline()
             medium.send_signal(signal.SIGINT)
             summary = json.loads(medium.communicate(timeout=60)[0])
         finally:

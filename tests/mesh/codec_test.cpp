@@ -40,19 +40,19 @@ TEST(Codec, FrameHeader) {
     return frame ? std::optional(frame->header) : std::nullopt;
   };
   check_codec(FrameHeader{FrameType::kStatus, kLowerId, kHigherId, KeyId{0xABCD}},
-              encode_frame_header, parse_header, "d0 010203 040506 abcd", 9);
+              encode_frame_header, parse_header, "f0 010203 040506 abcd", 9);
   check_codec(FrameHeader{FrameType::kBeacon, kLowerId, kNoNode, KeyId{0xABCD}},
-              encode_frame_header, parse_header, "c8 010203 abcd", 6);
+              encode_frame_header, parse_header, "e8 010203 abcd", 6);
 }
 
 TEST(Codec, InvalidFramesAreRejected) {
   EXPECT_FALSE(parse_frame(parse_hex_fields("30 010203 040506 abcd"))) << "version 1";
-  EXPECT_FALSE(parse_frame(parse_hex_fields("b0 010203 040506 abcd"))) << "version 5";
+  EXPECT_FALSE(parse_frame(parse_hex_fields("d0 010203 040506 abcd"))) << "version 6";
   EXPECT_FALSE(parse_frame(parse_hex_fields("50 010203 040506 abcd"))) << "version 2";
-  EXPECT_FALSE(parse_frame(parse_hex_fields("c3 010203 040506 abcd"))) << "the radio's own type";
-  EXPECT_FALSE(parse_frame(parse_hex_fields("d0 000000 040506 abcd"))) << "source 0";
-  EXPECT_TRUE(parse_frame(ByteVector(248, 0xD0)));
-  EXPECT_FALSE(parse_frame(ByteVector(249, 0xD0)));
+  EXPECT_FALSE(parse_frame(parse_hex_fields("e3 010203 040506 abcd"))) << "the radio's own type";
+  EXPECT_FALSE(parse_frame(parse_hex_fields("f0 000000 040506 abcd"))) << "source 0";
+  EXPECT_TRUE(parse_frame(ByteVector(248, 0xF0)));
+  EXPECT_FALSE(parse_frame(ByteVector(249, 0xF0)));
 }
 
 TEST(Codec, KeyOffer) {
@@ -63,7 +63,7 @@ TEST(Codec, KeyOffer) {
     return frame ? parse_key_offer(*frame) : std::nullopt;
   };
   check_codec(offer, std::bind_front(encode_key_offer, kLowerId), parse_offer,
-              "c9 010203 cccc 000007" + repeat_digit('c', 16) + "0506" + repeat_digit('d', 16), 25);
+              "e9 010203 cccc 000007" + repeat_digit('c', 16) + "0506" + repeat_digit('d', 16), 25);
 }
 
 TEST(Codec, Status) {
@@ -100,7 +100,7 @@ TEST(Codec, Beacon) {
   beacon.live_neighbors.fill(0xEE);
   beacon.adverts.push_back(kAdvert);
   const std::string fields =
-      "c8 010203 cccc 00000005 00000006 020304 09 0a 8c 0b" + repeat_digit('e', 24) + kAdvertFields;
+      "e8 010203 cccc 00000005 00000006 020304 09 0a 8c 0b" + repeat_digit('e', 24) + kAdvertFields;
   const auto tag = take_prefix<Tag>(
       crypto.compute_prf(key.key, {to_bytes("fieldmesh1 beacon"), parse_hex_fields(fields)}));
   const auto encode = [&](const Beacon& value) {

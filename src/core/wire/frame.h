@@ -10,33 +10,33 @@
 
 namespace fieldmesh {
 
-/// The first byte of a frame: the wire version (6) in the top 3 bits, then the type.
+/// The first byte of a frame: the wire version (7) in the top 3 bits, then the type.
 enum class FrameType : std::uint8_t {
   // Built and consumed by the radio; see platform/radio.h.
-  kLinkAck = 0xC0,
-  kPhaseAck = 0xC1,
-  kLinkBusy = 0xC2,
-  kStrobe = 0xC3,
-  kBroadcastStrobe = 0xC4,
+  kLinkAck = 0xE0,
+  kPhaseAck = 0xE1,
+  kLinkBusy = 0xE2,
+  kStrobe = 0xE3,
+  kBroadcastStrobe = 0xE4,
   // Broadcast.
-  kBeacon = 0xC8,          // State summary and route advert, MACed under the epoch key.
-  kKeyOffer = 0xC9,        // Key wraps for several neighbours.
-  kOrderBroadcast = 0xCA,  // One chunk of an order.
-  kWake = 0xCB,            // The token that wakes the mesh for an order.
+  kBeacon = 0xE8,          // State summary and route advert, MACed under the epoch key.
+  kKeyOffer = 0xE9,        // Key wraps for several neighbours.
+  kOrderBroadcast = 0xEA,  // One chunk of an order.
+  kWake = 0xEB,            // The token that wakes the mesh for an order.
   // Neighbour handshake.
-  kHello = 0xCC,
-  kHelloReply = 0xCD,
-  kHelloConfirm = 0xCE,
+  kHello = 0xEC,
+  kHelloReply = 0xED,
+  kHelloConfirm = 0xEE,
   // Encrypted under the pairwise key alone, so they work across any number of epochs.
-  kStatus = 0xD0,
-  kOrderRequest = 0xD1,
-  kOrderChunk = 0xD3,
-  kConfirmation = 0xD5,
+  kStatus = 0xF0,
+  kOrderRequest = 0xF1,
+  kOrderChunk = 0xF3,
+  kConfirmation = 0xF5,
   // Encrypted under the pairwise key mixed with the epoch key.
-  kPacket = 0xD8,
-  kReceipts = 0xD9,
-  kRouteUpdate = 0xDA,
-  kRouteRequest = 0xDB,
+  kPacket = 0xF8,
+  kReceipts = 0xF9,
+  kRouteUpdate = 0xFA,
+  kRouteRequest = 0xFB,
 };
 
 /// Returns the name used in reports, or "unknown".

@@ -13,7 +13,7 @@
 namespace fieldmesh::radio {
 
 /// Equals the radio protocol's version, because the medium answers frames in place of the radios.
-inline constexpr std::uint8_t kUdpProtocolVersion = 6;
+inline constexpr std::uint8_t kUdpProtocolVersion = 7;
 static_assert(kUdpProtocolVersion == to_underlying(FrameType::kLinkAck) >> 5U);
 /// Only a request with more than 4 frames exceeds the smallest IPv6 MTU, and may be fragmented.
 inline constexpr std::size_t kMaxDatagramBytes = 2200;

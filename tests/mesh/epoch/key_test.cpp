@@ -63,7 +63,7 @@ TEST_F(KeyTest, SealedFrameMatchesTheSpecificationAndAuthenticatesEveryBit) {
       seal_link_frame(crypto, link_key, {FrameType::kPacket, kLowerId, kHigherId, KeyId{0xABCD}},
                       0x0A0B0C0D, to_bytes("payload"));
   EXPECT_EQ(ByteVector(sealed.begin(), sealed.end()),
-            parse_hex_fields("d8 010203 040506 abcd 0a0b0c0d 2a905119e5678f 66f4758780ccbc3e"));
+            parse_hex_fields("f8 010203 040506 abcd 0a0b0c0d 2a905119e5678f 39cf2579df61dea5"));
   LinkPayload payload;
   EXPECT_EQ(open_link_frame(crypto, link_key, parse_frame(sealed).value(), payload), 0x0A0B0C0DU);
   EXPECT_EQ(to_string_view(payload), "payload");
