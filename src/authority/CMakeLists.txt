@@ -1,1 +1,1 @@
-fieldmesh_add_library(authority LINK fieldmesh::host)
+fieldmesh_add_library(authority LINK fieldmesh::host ICU::uc)

@@ -1,5 +1,6 @@
 #include "authority/authority_store.h"
 
+#include "authority/passphrase.h"
 #include "host/json_document.h"
 #include "host/site_list.h"
 
@@ -12,7 +13,6 @@ using Json = nlohmann::ordered_json;
 constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 5};
 constexpr std::string_view kChecksumLabel = "fieldmesh authority checksum:";
 constexpr std::string_view kFileKeyLabel = "fieldmesh authority file key:";
-constexpr std::size_t kMinPassphraseLength = 8;
 
 Digest compute_checksum(const Json& document) {
   return HostCrypto().compute_hash({to_bytes(kChecksumLabel), to_bytes(document.dump())});
@@ -30,6 +30,10 @@ Secret<32> compute_mac(const Secret<32>& file_key, const Digest& checksum) {
 /// MAC does not open.
 std::string label_passphrase(std::string_view passphrase) {
   return fmt::format("fieldmesh authority 2:{}", passphrase);
+}
+
+CalendarTime get_calendar_time() {
+  return std::chrono::floor<CalendarTime::duration>(std::chrono::system_clock::now());
 }
 
 Json encode_record(const AssignmentRecord& record) {
@@ -77,6 +81,7 @@ std::string format_state(const AuthorityState& state) {
   document["revoked_ids_at_issue"] = state.revoked_ids_at_issue;
   document["successor_controller_ids"] = state.successor_controller_ids;
   document["issued_pump_ids"] = state.issued_pump_ids;
+  if (state.changed_at) document["changed_ms"] = state.changed_at->time_since_epoch().count();
   document["restored"] = state.is_restored;
   const Digest checksum = compute_checksum(document);
   document["checksum"] = encode_hex(checksum);
@@ -115,6 +120,8 @@ AuthorityState convert_state(Json& document) {
   state.revoked_ids_at_issue = document.value("revoked_ids_at_issue", state.revoked_ids_at_issue);
   state.successor_controller_ids = document.value("successor_controller_ids", NodeIdSet{});
   state.issued_pump_ids = document.value("issued_pump_ids", state.issued_pump_ids);
+  if (document.contains("changed_ms"))
+    state.changed_at = CalendarTime{CalendarTime::duration{document.at("changed_ms").get<std::int64_t>()}};
   // In version 2, skipped table versions are the only trace of a restore.
   state.is_restored =
       document.value("restored", state.ledger.get_assignments().skipped_version_count != 0);
@@ -160,25 +167,29 @@ std::map<NodeId, SpareRecord> parse_spare_records(const Json& json) {
 }
 
 Result<AuthorityState> create_authority_state(std::string_view passphrase, Entropy& entropy) {
-  if (count_characters(passphrase) < kMinPassphraseLength) {
-    return make_input_error("the passphrase must have at least {} characters",
-                            kMinPassphraseLength);
-  }
+  FIELDMESH_TRY_ASSIGN(const std::string normalized, normalize_new_passphrase(passphrase));
   const auto secret = entropy.generate_array<RootSecret>();
   AuthorityState state{.root_key = Authority(secret, {}).get_root_key(),
+ .changed_at = get_calendar_time(),
                        .file_key = derive_file_key(secret)};
   FIELDMESH_TRY_ASSIGN(state.sealed_secret,
-                       seal_secret(secret, label_passphrase(passphrase), entropy));
+                       seal_secret(secret, label_passphrase(normalized), entropy));
   return state;
 }
 
 Result<Authority> unlock_authority(AuthorityState& state, std::string_view passphrase) {
   const std::optional<FileAuthenticator>& file = state.unverified;
   const bool is_version_1 = file && !file->mac;
-  const std::string labelled = label_passphrase(passphrase);
-  FIELDMESH_TRY_ASSIGN(
-      const RootSecret secret,
-      open_secret(state.sealed_secret, is_version_1 ? passphrase : std::string_view(labelled)));
+  const auto open_with = [&](std::string_view candidate) {
+    return open_secret(state.sealed_secret,
+                       is_version_1 ? std::string(candidate) : label_passphrase(candidate));
+  };
+  const std::string normalized = normalize_passphrase(passphrase).value_or(std::string(passphrase));
+  Result<RootSecret> opened = open_with(normalized);
+  // Up to version 0.3.0, the secret was sealed with the bytes as they were given.
+  const bool has_raw_passphrase = !opened && normalized != passphrase;
+  if (has_raw_passphrase) opened = open_with(passphrase);
+  FIELDMESH_TRY_ASSIGN(const RootSecret secret, std::move(opened));
   Authority authority(secret, state.ledger);
   const Secret<32> file_key = derive_file_key(secret);
   const bool has_wrong_mac =
@@ -189,9 +200,9 @@ Result<Authority> unlock_authority(AuthorityState& state, std::string_view passp
         "the authority file was modified without the passphrase; restore an intact backup into a "
         "new directory");
   }
-  if (is_version_1) {
+  if (is_version_1 || has_raw_passphrase) {
     SystemEntropy entropy;
-    FIELDMESH_TRY_ASSIGN(state.sealed_secret, seal_secret(secret, labelled, entropy));
+    FIELDMESH_TRY_ASSIGN(state.sealed_secret, seal_secret(secret, label_passphrase(normalized), entropy));
   }
   state.unverified.reset();
   state.file_key = file_key;
@@ -235,7 +246,8 @@ Result<AuthorityStore> AuthorityStore::open_directory(const fs::path& directory)
   return store;
 }
 
-Result<> AuthorityStore::save_state() const {
+Result<> AuthorityStore::save_state() {
+  state_.changed_at = get_calendar_time();
   return write_file_atomically(path_, format_state(state_), {.mode = kSecretFileMode});
 }
 

@@ -5,6 +5,7 @@
 #include "authority/sealed_secret.h"
 #include "authority/site_registry.h"
 #include "host/file.h"
+#include "host/time_text.h"
 
 namespace fieldmesh {
 
@@ -45,6 +46,8 @@ struct AuthorityState {
   /// By controller, the pump that it was last assigned to, without later replacements of that pump.
   /// It lacks the controllers of an earlier file version or of a recovered site list.
   std::map<NodeId, NodeId> issued_pump_ids;
+  /// When a command last saved the state. A copy keeps it. Empty in a file of version 4 or earlier.
+  std::optional<CalendarTime> changed_at;
   /// The state comes from a backup, and may lack later changes.
   bool is_restored = false;
   /// Set from loading until unlock_authority() has verified it.
@@ -70,7 +73,7 @@ std::map<NodeId, SpareRecord> parse_spare_records(const nlohmann::ordered_json& 
 /// Creates the state of a new network.
 [[nodiscard]] Result<AuthorityState> create_authority_state(std::string_view passphrase,
                                                             Entropy& entropy);
-/// Verifies that the file of `state` was not edited, and converts a state of version 1.
+/// Verifies that the file of `state` was not edited, and seals its secret as a new authority would.
 [[nodiscard]] Result<Authority> unlock_authority(AuthorityState& state,
                                                  std::string_view passphrase);
 
@@ -92,7 +95,7 @@ class AuthorityStore {
 
   AuthorityState& get_state() { return state_; }
   /// Must succeed before a credential that depends on the change leaves the process.
-  [[nodiscard]] Result<> save_state() const;
+  [[nodiscard]] Result<> save_state();
 
  private:
   AuthorityStore() = default;

@@ -34,6 +34,8 @@ struct WithdrawOptions {
 void print_state(Output& output, std::string_view heading, const AuthorityState& state) {
   const OrderLedger& ledger = state.ledger;
   const std::string root_key = encode_hex(state.root_key);
+  const auto changed_at =
+ state.changed_at ? std::optional(format_time(*state.changed_at)) : std::nullopt;
   std::string moves;
   for (const auto& [id, pump] : ledger.get_assignments().table) {
     moves += fmt::format("\n  moved:          {} to pump {}", id, pump);
@@ -44,15 +46,17 @@ void print_state(Output& output, std::string_view heading, const AuthorityState&
        {"revoked_ids", ledger.get_revoked_ids()},
        {"assignments", encode_assignments(ledger.get_assignments().table)},
        {"rotation_count", ledger.get_rotation_count()},
-       {"epoch", ledger.get_epoch()}},
+       {"epoch", ledger.get_epoch()},
+       {"changed_at", changed_at ? nlohmann::ordered_json(*changed_at) : nullptr}},
       fmt::format("{}\n"
                   "  root key:       {}\n"
                   "  sites:          {}\n"
                   "  revoked ids:    {}\n"
                   "  rotation count: {}\n"
-                  "  epoch:          {}",
+                  "  epoch:          {}\n"
+                  "  last changed:   {}",
                   heading, root_key, state.sites.size(), ledger.get_revoked_ids().size(),
-                  ledger.get_rotation_count(), to_underlying(ledger.get_epoch())) +
+                  ledger.get_rotation_count(), to_underlying(ledger.get_epoch()), changed_at.value_or("unknown")) +
           moves);
 }
 

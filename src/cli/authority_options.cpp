@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "authority/passphrase.h"
 #include "authority/site_records.h"
 #include "cli/terminal.h"
 #include "host/text.h"
@@ -112,8 +113,11 @@ Result<Authority> AuthorityOptions::unlock_state(AuthorityState& state) const {
         fmt::join(state.ledger.get_revoked_ids(), ", "));
   }
   Result<Authority> authority = unlock_authority(state, passphrase);
-  if (!authority && has_byte_order_mark(passphrase))
+  if (!authority && has_byte_order_mark(passphrase)) {
     authority.error().message += fmt::format(". The passphrase {}", kEncodingAdvice);
+  } else if (!authority && !normalize_passphrase(passphrase)) {
+    authority.error().message += ". The passphrase is not valid UTF-8";
+  }
   return authority;
 }
 

@@ -80,7 +80,7 @@ Result<> issue_order(const SelectionOptions& options, AuthorityStore& store,
                               {"listed_ids", preview.listed_ids}};
   if (intent.table) json["assignments"] = encode_assignments(*intent.table);
   if (options.is_dry_run) return report_dry_run(output, preview.text, json);
-  FIELDMESH_TRY(confirm_order(preview.text, options.is_confirmed));
+  FIELDMESH_TRY(confirm_order(state, preview.text, options.is_confirmed));
 
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   FIELDMESH_TRY_ASSIGN(const SignedOrder order, sign_intent(authority, intent));
@@ -141,7 +141,7 @@ Result<> run_rotate(const RotateOptions& options, Output& output) {
           "ones, first {}.",
           kRecoveryAdvice);
     }
-    if (!preview.empty()) FIELDMESH_TRY(confirm_order(preview, options.is_confirmed));
+    if (!preview.empty()) FIELDMESH_TRY(confirm_order(state, preview, options.is_confirmed));
   }
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   FIELDMESH_TRY_ASSIGN(const SignedOrder order,

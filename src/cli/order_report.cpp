@@ -106,8 +106,14 @@ Result<> report_dry_run(Output& output, const std::string& preview,
   return {};
 }
 
-Result<> confirm_order(const std::string& preview, bool is_confirmed) {
-  std::cerr << preview << '\n';
+Result<> confirm_order(const AuthorityState& state, const std::string& preview, bool is_confirmed) {
+  // An outdated copy has the files of an authority that has been idle, so only the operator can tell.
+  std::cerr << fmt::format(
+      "{}\nThis authority's records {}. If another copy has been used since, its devices and moves "
+      "are missing here.\n",
+      preview,
+      state.changed_at ? "were last changed at " + format_time(*state.changed_at)
+                       : "have no date yet");
   if (is_confirmed) return {};
   return request_confirmation("A submitted order cannot be withdrawn.");
 }

@@ -1,8 +1,7 @@
 // What the commands that sign an order show before and after signing.
 #pragma once
 
-#include "authority/authority.h"
-#include "authority/site_registry.h"
+#include "authority/authority_store.h"
 #include "cli/command.h"
 
 namespace fieldmesh {
@@ -34,8 +33,9 @@ struct OrderPreview {
 [[nodiscard]] Result<> report_dry_run(Output& output, const std::string& preview,
                                       const nlohmann::ordered_json& json);
 
-/// Prints `preview` to stderr, and asks the operator to confirm unless `is_confirmed` is set.
-[[nodiscard]] Result<> confirm_order(const std::string& preview, bool is_confirmed);
+/// Prints `preview` and the date of `state` to stderr, and asks the operator to confirm unless
+/// `is_confirmed` is set.
+[[nodiscard]] Result<> confirm_order(const AuthorityState& state, const std::string& preview, bool is_confirmed);
 
 /// Refuses an existing file, which may hold an order that was not yet submitted, and a missing
 /// directory. An empty `order_file` is valid.

@@ -233,7 +233,7 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
       {"new_id", replacement.new_id},     {"changed_ids", changed_ids},
       {"listed_ids", preview.listed_ids}, {"output_directory", options.output_directory}};
   if (options.is_dry_run) return report_dry_run(output, preview.text, json);
-  FIELDMESH_TRY(confirm_order(preview.text, options.is_confirmed));
+  FIELDMESH_TRY(confirm_order(state, preview.text, options.is_confirmed));
 
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   FIELDMESH_TRY_ASSIGN(const auto order, sign_intent(authority, intent));

@@ -16,6 +16,7 @@ Result<std::string> read_hidden_line(std::string_view prompt) {
   const bool is_terminal = ::tcgetattr(STDIN_FILENO, &original) == 0;
   termios hidden = original;
   hidden.c_lflag = (hidden.c_lflag & ~ECHO) | ECHONL;
+  hidden.c_iflag |= IUTF8;  // Backspace then erases a whole character.
   if (!is_terminal || ::tcsetattr(STDIN_FILENO, TCSANOW, &hidden) != 0) {
     return make_failure("cannot disable terminal echo: {}", describe_errno());
   }

@@ -56,13 +56,6 @@ std::wstring build_key(const icu::UnicodeString& text, std::wstring (*convert)(U
 
 }  // namespace
 
-std::size_t count_characters(std::string_view text) {
-  UErrorCode error = U_ZERO_ERROR;
-  return icu::Normalizer2::getNFCInstance(error)
-      ->normalize(icu::UnicodeString::fromUTF8(text), error)
-      .countChar32();
-}
-
 std::wstring fold_name(std::string_view name) {
   return build_key(decompose_name(name, {}), [](UChar32 character) {
     return is_ignored(character) ? L"" : transliterate_letter(u_tolower(character));

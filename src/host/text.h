@@ -37,9 +37,6 @@ std::string_view trim_whitespace(std::string_view text);
 /// Converts ASCII letters only.
 std::string to_lower_case(std::string_view text);
 
-/// Counts the code points of the UTF-8 `text` after composing its accents.
-std::size_t count_characters(std::string_view text);
-
 /// Returns the key by which site names are compared. It ignores letter case, accents and
 /// apostrophes, and the kind and number of spaces and dashes, as web/shared/search.js does. `name`
 /// is UTF-8; if it is invalid, the key matches no valid name.

@@ -75,7 +75,7 @@ def run_on_terminal(command: list[Any], dialogue: list[tuple[str, str]]) -> tupl
                 while prompt.encode() not in transcript:
                     assert select.select([master], [], [], 60)[0], transcript
                     transcript += os.read(master, 4096)
-                os.write(master, f"{answer}\n".encode())
+                os.write(master, os.fsencode(f"{answer}\n"))
             return process.wait(timeout=60), transcript.decode()
         finally:
             process.kill()

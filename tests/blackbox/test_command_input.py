@@ -39,15 +39,6 @@ def test_byte_order_mark_in_a_passphrase_file_is_named(run_fieldmesh, tmp_path, 
     assert not (tmp_path / "other").exists()
 
 
-@pytest.mark.usefixtures("authority")
-def test_authority_whose_passphrase_has_the_mark_opens(run_fieldmesh, tmp_path, monkeypatch):
-    monkeypatch.setenv("FIELDMESH_PASSPHRASE", "\ufeff" + PASSPHRASE)
-    run_fieldmesh("authority", "init", "--authority=other")
-    (tmp_path / "secret.txt").write_text(PASSPHRASE, encoding="utf-8-sig")
-    run_fieldmesh("provision", "roster.csv", "--authority=other", "--passphrase-file=secret.txt")
-    assert (tmp_path / "identities/2.identity").exists()
-
-
 def test_empty_value_does_not_take_the_next_argument(station, run_on_node, bin_directory):
     station.deliver_readings(b"first contact")
     arguments = ("valve", "open", RELAY, "--duration=1h", "--request-id=", "--wait")

@@ -1,5 +1,4 @@
 // A log that awaits a state of version 0.1.0, of which only the epoch and the digest are known.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/first_release_pages.h"
@@ -167,12 +166,18 @@ TEST_F(OrderRemnantTest, OrderThatLacksTheDestroyedIdDoesNotEndTheWait) {
   EXPECT_TRUE(node->log.has_lost_orders());
 }
 
-// journal/first-release-forgets-corrupt-order.md
-TEST_F(AwaitedStateTest, KnownIssueIdsOfADestroyedOrderAreNotFoundAmongNewerIds) {
-  upgrade_log(0, make_id_range(30000, 20));
+// No search can invert the digest (journal/first-release-forgets-corrupt-order.md).
+TEST_F(AwaitedStateTest, DestroyedOrderAmongNewerIdsIsReportedAsLostUntilItIsSubmitted) {
+  const Revocations lost = make_id_range(30000, 20);
+  upgrade_log(0, lost);
   cumulative.merge_from(make_id_range(20000, 20));
   ASSERT_TRUE(node->receive_order(cumulative.sign_order()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered()), "has_recovered");
+  restart_log();
+  EXPECT_TRUE(node->log.has_lost_orders() && node->log.is_missing_orders());
+  for (const NodeId id : cumulative.ids) EXPECT_TRUE(node->log.is_revoked(id));
+
+  ASSERT_TRUE(node->log.add_order(sign_version_1_order(lost)));
+  EXPECT_TRUE(has_recovered());
 }
 
 }  // namespace
