@@ -150,8 +150,9 @@ Result<> count_controllers(const RequestSender& send_request, const Json& state,
   return {};
 }
 
-/// Adds the devices that the pump remembers and that no summary lists any more.
-Result<> count_heard_devices(const RequestSender& send_request, const std::vector<Site>& sites,
+/// Adds the devices that the pump remembers and that no summary lists any more. Returns
+/// Lockout::has_dropped_devices.
+Result<bool> count_heard_devices(const RequestSender& send_request, const std::vector<Site>& sites,
                              Tally& pumps, Tally& controllers) {
   std::map<NodeId, Role> listed_roles;
   std::set<NodeId> replaced_ids;
@@ -159,9 +160,12 @@ Result<> count_heard_devices(const RequestSender& send_request, const std::vecto
     listed_roles[site.id] = site.role;
     replaced_ids.insert(site.replaced_ids.begin(), site.replaced_ids.end());
   }
+  bool has_dropped_devices = false;
   for (Json first_id = 1; !first_id.is_null();) {
     const Json request{{"method", "heard_devices"}, {"first", first_id}};
     FIELDMESH_TRY_ASSIGN(const Json page, send_request(request));
+    for (const Json& reporter : page.value("full_reporters", Json::array()))
+      has_dropped_devices |= reporter.is_null() || !replaced_ids.contains(reporter.get<NodeId>());
     for (const Json& entry : page.at("devices")) {
       const NodeId id = entry.at(0);
       const NodeId reporter = entry.at(1).is_null() ? kNoNode : entry.at(1).get<NodeId>();
@@ -177,7 +181,7 @@ Result<> count_heard_devices(const RequestSender& send_request, const std::vecto
     }
     first_id = page.at("next");
   }
-  return {};
+  return has_dropped_devices;
 }
 
 Result<Lockout> count_devices(const RequestSender& send_request, const std::vector<Site>& sites,
@@ -192,12 +196,13 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
     count_pump(state, pump, contact, pumps);
     FIELDMESH_TRY(count_controllers(send_request, state, pump, controllers));
   }
-  FIELDMESH_TRY(count_heard_devices(send_request, sites, pumps, controllers));
+  FIELDMESH_TRY_ASSIGN(const bool has_dropped_devices, count_heard_devices(send_request, sites, pumps, controllers));
 
   const NodeId own_id = state.at("pump");
   Lockout lockout{.time = parse_timestamp(state.at("time_us")),
                   .epoch = revocations.at("epoch"),
-                  .is_pump_revoked = revoked_ids.contains(own_id)};
+                  .is_pump_revoked = revoked_ids.contains(own_id),
+.has_dropped_devices = has_dropped_devices};
   const AssignmentMap assignments = parse_assignments(revocations.at("assignments"));
   std::map<NodeId, std::string> names;
   for (const Site& site : sites) {
@@ -263,7 +268,7 @@ Json encode_devices(const std::vector<Device>& devices, std::size_t max_count = 
 }  // namespace
 
 bool Lockout::is_complete() const {
-  return has_site_list && !is_pump_revoked && controller_count > 0 &&
+  return has_site_list && !is_pump_revoked && !has_dropped_devices && controller_count > 0 &&
          replaced_not_revoked.empty() && required_not_revoked.empty() &&
          unconfirmed_pumps.empty() && unconfirmed_controllers.empty();
 }
@@ -287,6 +292,11 @@ Verdict make_verdict(const Lockout& lockout) {
   if (!lockout.required_not_revoked.empty()) {
     return {"No", fmt::format("This pump lacks the revocation of {}. Submit its order.",
                               describe_devices(lockout.required_not_revoked))};
+  }
+  if (lockout.has_dropped_devices) {
+    return {"Unknown",
+            "Another pump has reported more devices than a farm can have, so this pump has not "
+            "stored them all. If that pump is stolen, replace it and install the new site list."};
   }
   std::vector<std::string> counts;
   for (const auto& [count, noun] :

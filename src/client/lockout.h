@@ -41,6 +41,8 @@ struct Lockout {
   Epoch epoch{};
   bool is_pump_revoked = false;
   bool has_site_list = false;
+  /// Another pump has reported more devices than this one stores.
+  bool has_dropped_devices = false;
   std::vector<NamedDevice> revoked;  // Newest first.
   /// The site list has replaced these devices, but they still get every key.
   std::vector<NamedDevice> replaced_not_revoked;

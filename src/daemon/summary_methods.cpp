@@ -44,14 +44,19 @@ Json read_heard_devices(PumpNode& node, Request& request) {
   const NodeId first_id = request.take_optional<NodeId>("first").value_or(kNoNode);
   request.reject_unknown_fields();
 
-  const HeardDeviceMap& reporters = node.get_summary_exchange().get_heard_devices().get_reporters();
+  const HeardDevices& heard = node.get_summary_exchange().get_heard_devices();
+  const HeardDeviceMap& reporters = heard.get_reporters();
+  const auto encode_reporter = [](NodeId id) { return id == kNoNode ? Json() : Json(id); };
+  Json full_reporters = Json::array();
+  for (const NodeId id : heard.list_full_reporters()) full_reporters.push_back(encode_reporter(id));
   Json devices = Json::array();
   auto entry = reporters.lower_bound(first_id);
   for (; devices.size() < kPageEntryCount && entry != reporters.end(); ++entry) {
     const auto [id, reporter] = *entry;
-    if (reporter != id) devices.push_back({id, reporter == kNoNode ? Json() : Json(reporter)});
+    if (reporter != id) devices.push_back({id, encode_reporter(reporter)});
   }
   return {{"devices", std::move(devices)},
+{"full_reporters", std::move(full_reporters)},
           {"next", entry == reporters.end() ? Json() : Json(entry->first)}};
 }
 

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <vector>
 
 #include "core/base/types.h"
 #include "pump/pump_limits.h"
@@ -20,9 +21,20 @@ class HeardDevices {
 
   /// `write_device` makes a new or changed entry durable.
   HeardDevices(HeardDeviceMap stored, Writer write_device)
-      : reporters_(std::move(stored)), write_device_(std::move(write_device)) {}
+      : reporters_(std::move(stored)), write_device_(std::move(write_device)) {
+    for (const auto& [id, reporter] : reporters_) ++entry_counts_[reporter];
+  }
 
   const HeardDeviceMap& get_reporters() const { return reporters_; }
+  /// Returns the reporters that have reached kMaxSummaryEntryCount, so that further devices of
+  /// theirs may be absent. The stored entries show that after a restart too.
+  std::vector<NodeId> list_full_reporters() const {
+    std::vector<NodeId> ids;
+    for (const auto& [reporter, count] : entry_counts_) {
+      if (is_full(reporter)) ids.push_back(reporter);
+    }
+    return ids;
+  }
   bool contains_pump(NodeId id) const { return find_reporter(id) == id; }
 
   void add_pump(NodeId id) { set_reporter(id, id); }
@@ -40,16 +52,25 @@ class HeardDevices {
     const auto entry = reporters_.find(id);
     return entry == reporters_.end() ? kNoNode : entry->second;
   }
+  bool is_full(NodeId reporter) const {
+    const auto entry = entry_counts_.find(reporter);
+    return entry != entry_counts_.end() && entry->second >= kMaxSummaryEntryCount;
+  }
   void set_reporter(NodeId id, NodeId reporter) {
-    const auto entry = reporters_.find(id);
-    // The limit bounds the ids that a stolen pump can invent.
-    const bool is_full = reporters_.size() >= kMaxSummaryEntryCount && reporter != id;
-    if (id == kNoNode || (entry == reporters_.end() ? is_full : entry->second == reporter)) return;
+    // The limit bounds the ids that a stolen pump can invent, without displacing another pump's.
+    if (id == kNoNode || (reporter != id && is_full(reporter))) return;
+    if (const auto entry = reporters_.find(id); entry != reporters_.end()) {
+      // A full reporter stays full.
+      if (entry->second == reporter || (reporter != id && is_full(entry->second))) return;
+      --entry_counts_[entry->second];
+    }
+    ++entry_counts_[reporter];
     reporters_[id] = reporter;
     write_device_(id, reporter);
   }
 
   HeardDeviceMap reporters_;
+  std::map<NodeId, std::size_t> entry_counts_;  // By reporter.
   Writer write_device_;
 };
 

@@ -48,8 +48,8 @@ inline constexpr Duration kMaxSummaryDelay = 31s;
 /// The bounds of a summary's retransmission timeout, which the route's round trip is added to.
 inline constexpr Duration kMinSummaryTimeout = 1s;
 inline constexpr Duration kMaxSummaryTimeout = 30s;
-/// Bounds the memory that a stolen pump can take: twice the largest network.
-inline constexpr std::size_t kMaxSummaryEntryCount = 200'000;
+/// Bounds the memory that a stolen pump can take: 250,000 devices, and 65,536 revoked ones.
+inline constexpr std::size_t kMaxSummaryEntryCount = 320'000;
 /// Until a controller's clock has this many samples, an origin that is up to kMaxTransitTime later
 /// than the stored one is put down to queueing, and not to a change of the wall clock.
 inline constexpr unsigned kSettledClockSampleCount = 8;

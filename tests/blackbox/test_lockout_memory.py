@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import test_lockout
-from local_mesh import wait_until
+from local_mesh import PUMP, wait_until
 from test_lockout import farm  # noqa: F401
 
 SPARE_PUMP, SPARE = 3, 32
@@ -81,3 +81,21 @@ def test_api_of_a_cut_off_pump_does_not_say_yes(farm, bin_directory):  # noqa: F
 
         assert {pump["id"] for pump in get_json("lockout")["unconfirmed_pumps"]} == {1, 2}
         assert not get_json("rotation")["complete"]
+
+
+def test_answer_is_unknown_once_a_pump_has_reported_more_devices_than_are_stored(station):
+    """The devices are those that the stolen pump 9 has invented."""
+
+    def query_answer():
+        command = [station.mesh.bin_directory / "fieldmesh", "lockout", "-s", station.directory]
+        command += ["--sites", station.site_list_path]
+        return subprocess.run(command, capture_output=True, text=True).stdout
+
+    station.mesh.stop_node(PUMP)
+    station.execute_sql(
+        "station.db",
+        """WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 320000)
+           INSERT INTO heard_devices SELECT n + 1000, 9 FROM series""",
+    )
+    station.mesh.start_nodes(PUMP)
+    assert "more devices than a farm can have" in query_answer()
