@@ -28,3 +28,5 @@ of a running or crashed pump would stay in step. After a failed sync the disk ma
 **Cost.** One more page for each log, and each connection reads the schema again.
 
 **Tests.** `test_backup_beside_the_log_of_a_crashed_pump_loses_nothing` and `test_plain_copy_beside_a_newer_file_is_refused`.
+
+**Resolved.** [`restore`](restore-command.md) replaces the file and its log together. For files that are copied by hand, each generation is now a random successor of the last, which the same entry explains. `test_log_of_a_diverged_copy_is_refused` passes.

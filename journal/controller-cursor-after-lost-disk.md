@@ -20,3 +20,5 @@ tell them apart, and was not built, because a controller in service sends a read
 
 **Test.** `test_inbox_cursor_of_a_controller_survives_its_lost_disk` in `tests/blackbox/test_station_cursors.py`, and the expected
 failure `test_inbox_cursor_of_a_controller_survives_the_loss_of_both_disks`.
+
+**Resolved.** [Every start begins a range](cursor-range-at-every-start.md), so nothing has to be detected. The loss of both disks is the case `pump emptied too` of the test above.

@@ -19,3 +19,5 @@ cases would repeat a pump's whole history after an ordinary restore; it was not 
 **Cost.** If that controller had been silent for several boots before a rollback, the readings of those boots are renumbered too, and repeat.
 
 **Test.** `test_restart_before_the_first_refill_skips_nothing`.
+
+**Resolved.** [Every start begins a range](cursor-range-at-every-start.md), and nothing is renumbered. `test_copy_before_the_first_refill_skips_nothing` passes. Readings that a released version has stored on a second disk keep the cursors that it gave them.

@@ -23,3 +23,5 @@ It then acts like [an image](pump-image-drops-close.md). A shorter interval woul
 
 **Tests.** `UnanchoredDirectoryTest`, `test_restore_in_place_is_detected` and `test_released_data.py`. The expected failure is
 `test_restore_in_place_is_detected[kill]`.
+
+**Resolved.** [`fieldmesh-station restore`](restore-command.md) marks the directory, whatever its source. A copy that is put back in any other way is an image, and [every start waits for witnesses](safe-start.md) as an image must.

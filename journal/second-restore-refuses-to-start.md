@@ -20,3 +20,5 @@ Beside a foreign log with data, a reader that keeps the file open still makes th
 
 **Tests.** `test_restore_after_a_crash_follows_one_beside_a_reader` and `test_disk_fault_at_the_first_start_of_a_restore_loses_nothing`.
 The expected failure is `test_restore_after_a_crash_starts_beside_an_idle_reader`; there was no time to try a fix.
+
+**Resolved.** [`restore`](restore-command.md) creates new files, which no reader holds (`test_pump_starts_while_a_reader_holds_the_crashed_database`). The refusal of a file that was overwritten by hand stays: without it, a writable connection to the old log could later checkpoint that log into the new file.

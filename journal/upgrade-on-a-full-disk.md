@@ -11,3 +11,5 @@ migration before the deletion, in the same transaction.
 An independent test of the fix met that in 18 of 19 runs with small databases, whose log was full and held pages for which the file had no room.
 
 **Test.** `test_prune_completes_an_upgrade_on_a_full_disk`, and its expected failure without a log.
+
+**Resolved.** The daemon keeps 16 MiB allocated in `station.reserve`, and a migration frees them first (`test_migration_on_a_full_disk_uses_the_reserve`). Version 0.3.0 already kept 2 MiB for the log, with which `prune` works. A disk of 0.1.0 or 0.2.0 that has no room for a log has nothing that a program could free: each write is refused as `storage_failure`, and nothing is lost (`test_upgrade_without_any_space_refuses_writes_and_loses_nothing`).

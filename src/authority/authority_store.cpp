@@ -121,7 +121,8 @@ AuthorityState convert_state(Json& document) {
   state.successor_controller_ids = document.value("successor_controller_ids", NodeIdSet{});
   state.issued_pump_ids = document.value("issued_pump_ids", state.issued_pump_ids);
   if (document.contains("changed_ms"))
-    state.changed_at = CalendarTime{CalendarTime::duration{document.at("changed_ms").get<std::int64_t>()}};
+    state.changed_at =
+        CalendarTime{CalendarTime::duration{document.at("changed_ms").get<std::int64_t>()}};
   // In version 2, skipped table versions are the only trace of a restore.
   state.is_restored =
       document.value("restored", state.ledger.get_assignments().skipped_version_count != 0);
@@ -170,7 +171,7 @@ Result<AuthorityState> create_authority_state(std::string_view passphrase, Entro
   FIELDMESH_TRY_ASSIGN(const std::string normalized, normalize_new_passphrase(passphrase));
   const auto secret = entropy.generate_array<RootSecret>();
   AuthorityState state{.root_key = Authority(secret, {}).get_root_key(),
- .changed_at = get_calendar_time(),
+                       .changed_at = get_calendar_time(),
                        .file_key = derive_file_key(secret)};
   FIELDMESH_TRY_ASSIGN(state.sealed_secret,
                        seal_secret(secret, label_passphrase(normalized), entropy));
@@ -202,7 +203,8 @@ Result<Authority> unlock_authority(AuthorityState& state, std::string_view passp
   }
   if (is_version_1 || has_raw_passphrase) {
     SystemEntropy entropy;
-    FIELDMESH_TRY_ASSIGN(state.sealed_secret, seal_secret(secret, label_passphrase(normalized), entropy));
+    FIELDMESH_TRY_ASSIGN(state.sealed_secret,
+                         seal_secret(secret, label_passphrase(normalized), entropy));
   }
   state.unverified.reset();
   state.file_key = file_key;

@@ -35,7 +35,8 @@ Result<std::string> normalize_new_passphrase(std::string_view passphrase) {
   for (std::int32_t index = 0; index < text.length(); index = text.moveIndex32(index, 1)) {
     if (is_reproducible(text.char32At(index))) continue;
     return make_input_error(
-        "the passphrase has the character U+{:04X}, which cannot be typed at a prompt; use one line "
+        "the passphrase has the character U+{:04X}, which cannot be typed at a prompt; use one "
+        "line "
         "of UTF-8 without control characters",
         text.char32At(index));
   }

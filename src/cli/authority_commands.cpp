@@ -35,7 +35,7 @@ void print_state(Output& output, std::string_view heading, const AuthorityState&
   const OrderLedger& ledger = state.ledger;
   const std::string root_key = encode_hex(state.root_key);
   const auto changed_at =
- state.changed_at ? std::optional(format_time(*state.changed_at)) : std::nullopt;
+      state.changed_at ? std::optional(format_time(*state.changed_at)) : std::nullopt;
   std::string moves;
   for (const auto& [id, pump] : ledger.get_assignments().table) {
     moves += fmt::format("\n  moved:          {} to pump {}", id, pump);
@@ -56,7 +56,8 @@ void print_state(Output& output, std::string_view heading, const AuthorityState&
                   "  epoch:          {}\n"
                   "  last changed:   {}",
                   heading, root_key, state.sites.size(), ledger.get_revoked_ids().size(),
-                  ledger.get_rotation_count(), to_underlying(ledger.get_epoch()), changed_at.value_or("unknown")) +
+                  ledger.get_rotation_count(), to_underlying(ledger.get_epoch()),
+                  changed_at.value_or("unknown")) +
           moves);
 }
 

@@ -13,6 +13,7 @@ using client::NodeClient;
 struct InboxOptions {
   ConnectionOptions connection;
   std::uint64_t after = 0;
+  std::optional<std::string> boot;
   std::optional<std::uint64_t> last_count;
   std::optional<std::uint64_t> limit;
   bool follow = false;
@@ -44,65 +45,48 @@ void warn_of_missing_messages(std::uint64_t count, std::uint64_t next_cursor) {
       next_cursor);
 }
 
-/// A node of 0.2.0 has none.
+/// They do not change while the node runs.
 Result<client::CursorRanges> fetch_cursor_ranges(NodeConnection& connection) {
-  const auto reply = connection.call_method<client::Json>(
-      &NodeClient::send_request, client::Json{{"method", "cursor_ranges"}});
-  if (!reply && reply.error().kind == ErrorKind::kBadInput) return client::CursorRanges{};
-  return reply.map(client::decode_cursor_ranges);
-}
-
-/// Keeps a follower's ranges current, which a refill can change at any time.
-class CursorRangeUpdater {
- public:
-  explicit CursorRangeUpdater(const ConnectionOptions& options)
-      : connection_(options), is_connected_(connection_.connect_socket().has_value()) {}
-
-  /// Takes at most half of the time. Outdated ranges only make a later `--after` repeat messages.
-  void update_ranges(client::CursorRanges& ranges) {
-    const auto start_time = std::chrono::steady_clock::now();
-    if (!is_connected_ || start_time < next_update_time_) return;
-    const auto latest = fetch_cursor_ranges(connection_);
-    is_connected_ = latest.has_value();
-    if (latest) ranges = *latest;
-    const auto end_time = std::chrono::steady_clock::now();
-    next_update_time_ = end_time + (end_time - start_time);
+  client::CursorRanges ranges;
+  for (client::Json request{{"method", "cursor_ranges"}};;) {
+    FIELDMESH_TRY_ASSIGN(const client::Json page,
+                         connection.call_method<client::Json>(&NodeClient::send_request, request));
+    std::ranges::copy(client::decode_cursor_ranges(page), std::back_inserter(ranges));
+    if (!page.contains("next")) return ranges;
+    request["first"] = page.at("next");
   }
-
- private:
-  NodeConnection connection_;
-  bool is_connected_;
-  std::chrono::steady_clock::time_point next_update_time_;
-};
+}
 
 Result<InboxCursor> find_start_cursor(const InboxOptions& options,
                                       const client::CursorRanges& ranges,
                                       NodeConnection& connection) {
-  if (!options.last_count) {
-    if (const auto start = translate_reading_cursor(ranges, client::ReadingCursor{options.after}))
-      return start->cursor;
-    return make_input_error("--after {} is from an inbox that a restore has replaced; start at 0",
-                            options.after);
-  }
   FIELDMESH_TRY_ASSIGN(const auto status,
                        connection.call_method<client::Status>(&NodeClient::get_status));
   const std::uint64_t last_cursor = to_underlying(status.last_inbox_cursor);
-  return InboxCursor{last_cursor - std::min(last_cursor, *options.last_count)};
+  if (options.last_count)
+    return InboxCursor{last_cursor - std::min(last_cursor, *options.last_count)};
+  const InboxCursor start =
+      translate_reading_cursor(ranges, client::ReadingCursor{options.after}).cursor;
+  if (options.boot || start <= status.last_inbox_cursor) return start;
+  return make_input_error("--after {} is past the inbox's last cursor {}; start at 0",
+                          options.after,
+                          to_underlying(to_reading_cursor(ranges, status.last_inbox_cursor)));
 }
 
 Result<> run_inbox(const InboxOptions& options, Output& output) {
+  const auto boot = options.boot ? client::parse_boot_id(*options.boot) : std::nullopt;
+  if (options.boot && !boot)
+    return make_input_error("--boot is {:?}, expected 16 hexadecimal digits", *options.boot);
   NodeConnection connection(options.connection);
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
-  FIELDMESH_TRY_ASSIGN(client::CursorRanges ranges, fetch_cursor_ranges(connection));
-  std::optional<CursorRangeUpdater> updater;
-  if (options.follow) updater.emplace(options.connection);
+  FIELDMESH_TRY_ASSIGN(const client::CursorRanges ranges, fetch_cursor_ranges(connection));
   FIELDMESH_TRY_ASSIGN(const InboxCursor after, find_start_cursor(options, ranges, connection));
   const client::InboxQuery query{.after = after,
+                                 .boot = boot,
                                  .limit = options.limit,
                                  .follow = options.follow,
                                  .peek = options.last_count.has_value()};
   const auto print_item = [&](const client::InboxItem& item) {
-    if (updater) updater->update_ranges(ranges);
     // Without a cursor, the listing starts at the oldest message that a pump has not pruned.
     const std::uint64_t cursor = to_underlying(to_reading_cursor(ranges, item.message.cursor));
     if (greeting.role != Role::kPump || to_underlying(item.message.cursor) > item.skipped_count + 1)
@@ -110,6 +94,7 @@ Result<> run_inbox(const InboxOptions& options, Output& output) {
     client::Json json = item;
     json.erase("time_us");  // The time of this read could be mistaken for the receive time.
     json["cursor"] = cursor;
+    json["boot"] = client::format_boot_id(greeting.boot);
     output.print_result(json, describe_message(cursor, item.message));
     if (!std::cout) connection.disconnect();
     connection.restart_timeout();
@@ -119,7 +104,8 @@ Result<> run_inbox(const InboxOptions& options, Output& output) {
       connection.call_method<client::InboxResult>(&NodeClient::read_inbox, query, print_item);
   if (!std::cout) return make_failure("cannot write to standard output");
   FIELDMESH_TRY(result);
-  warn_of_missing_messages(result->skipped_count, to_underlying(result->cursor) + 1);
+  const InboxCursor next{to_underlying(result->cursor) + 1};
+  warn_of_missing_messages(result->skipped_count, to_underlying(to_reading_cursor(ranges, next)));
   return {};
 }
 
@@ -134,6 +120,12 @@ void add_inbox_command(CLI::App& parent) {
   CLI::Option* after = command.add_option("--after", options.after, "Start after this cursor")
                            ->transform(strip_leading_zeros)
                            ->check(count_range);
+  command
+      .add_option("--boot", options.boot,
+                  "The boot that --json printed with that cursor; then no restore can make it "
+                  "skip a message")
+      ->type_name("BOOT")
+      ->needs(after);
   command.add_option("--last", options.last_count, "Start with this many of the newest messages")
       ->transform(strip_leading_zeros)
       ->check(count_range)

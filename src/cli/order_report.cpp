@@ -107,7 +107,8 @@ Result<> report_dry_run(Output& output, const std::string& preview,
 }
 
 Result<> confirm_order(const AuthorityState& state, const std::string& preview, bool is_confirmed) {
-  // An outdated copy has the files of an authority that has been idle, so only the operator can tell.
+  // An outdated copy has the files of an authority that has been idle, so only the operator can
+  // tell.
   std::cerr << fmt::format(
       "{}\nThis authority's records {}. If another copy has been used since, its devices and moves "
       "are missing here.\n",

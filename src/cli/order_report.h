@@ -35,7 +35,8 @@ struct OrderPreview {
 
 /// Prints `preview` and the date of `state` to stderr, and asks the operator to confirm unless
 /// `is_confirmed` is set.
-[[nodiscard]] Result<> confirm_order(const AuthorityState& state, const std::string& preview, bool is_confirmed);
+[[nodiscard]] Result<> confirm_order(const AuthorityState& state, const std::string& preview,
+                                     bool is_confirmed);
 
 /// Refuses an existing file, which may hold an order that was not yet submitted, and a missing
 /// directory. An empty `order_file` is valid.

@@ -29,7 +29,7 @@ std::string describe_status(const client::Status& status) {
                                   route.next_hop, route.expected_transmissions));
   }
   add_line("Outbox", fmt::format("{} unacknowledged", status.queued_message_count));
-  add_line("Inbox cursor", to_underlying(status.last_inbox_cursor));
+  add_line("Inbox", fmt::format("{} received", to_underlying(status.last_inbox_cursor)));
   for (const auto& [reason, count] : status.drop_counts) {
     if (count > 0) add_line("Dropped", fmt::format("{} {}", count, reason));
   }

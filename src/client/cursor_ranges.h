@@ -1,8 +1,8 @@
 // The cursors that the command line, exports, the HTTP API and MQTT give to a node's messages. A
-// restored or new inbox reuses inbox cursors, so it adds a new offset to those that follow.
+// restored or new inbox reuses inbox cursors, so every start adds a new offset to those that
+// follow.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "client/protocol_json.h"
@@ -17,7 +17,7 @@ struct CursorRange {
   /// The range has the messages after this one, up to the next range.
   InboxCursor after{};
   std::uint64_t offset = 0;
-  /// The messages of the range up to this one had the previous offset at first.
+  /// Version 0.3.0 gave the messages of the range up to this one the previous offset at first.
   InboxCursor last_renumbered{};
 };
 
@@ -39,8 +39,8 @@ struct CursorTranslation {
   bool may_be_renumbered = false;
 };
 
-/// Returns nullopt if `cursor` is in no range. The result may exceed the last cursor of the inbox.
-std::optional<CursorTranslation> translate_reading_cursor(const CursorRanges& ranges,
-                                                          ReadingCursor cursor);
+/// Offsets follow the clock, so the messages with a lower reading cursor were stored before the one
+/// that `cursor` names, even on a lost disk. The result may exceed the last cursor of the inbox.
+CursorTranslation translate_reading_cursor(const CursorRanges& ranges, ReadingCursor cursor);
 
 }  // namespace fieldmesh::client

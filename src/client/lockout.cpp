@@ -153,7 +153,7 @@ Result<> count_controllers(const RequestSender& send_request, const Json& state,
 /// Adds the devices that the pump remembers and that no summary lists any more. Returns
 /// Lockout::has_dropped_devices.
 Result<bool> count_heard_devices(const RequestSender& send_request, const std::vector<Site>& sites,
-                             Tally& pumps, Tally& controllers) {
+                                 Tally& pumps, Tally& controllers) {
   std::map<NodeId, Role> listed_roles;
   std::set<NodeId> replaced_ids;
   for (const Site& site : sites) {
@@ -196,13 +196,14 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
     count_pump(state, pump, contact, pumps);
     FIELDMESH_TRY(count_controllers(send_request, state, pump, controllers));
   }
-  FIELDMESH_TRY_ASSIGN(const bool has_dropped_devices, count_heard_devices(send_request, sites, pumps, controllers));
+  FIELDMESH_TRY_ASSIGN(const bool has_dropped_devices,
+                       count_heard_devices(send_request, sites, pumps, controllers));
 
   const NodeId own_id = state.at("pump");
   Lockout lockout{.time = parse_timestamp(state.at("time_us")),
                   .epoch = revocations.at("epoch"),
                   .is_pump_revoked = revoked_ids.contains(own_id),
-.has_dropped_devices = has_dropped_devices};
+                  .has_dropped_devices = has_dropped_devices};
   const AssignmentMap assignments = parse_assignments(revocations.at("assignments"));
   std::map<NodeId, std::string> names;
   for (const Site& site : sites) {

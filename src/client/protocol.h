@@ -133,6 +133,10 @@ struct Status {
   /// An order is corrupt or could not be stored. The node holds no key until it has that order.
   bool is_missing_orders = false;
   bool is_quarantined = false;
+  /// The pump has recognised a restore at its start.
+  bool is_restored = false;
+  /// The messages that the inbox has taken since the daemon started.
+  std::uint64_t received_message_count = 0;
 };
 
 inline constexpr std::string_view kMissingOrdersNotice =

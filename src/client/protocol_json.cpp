@@ -255,6 +255,8 @@ void to_json(Json& json, const Status& status) {
           {"key_suspect", status.key_suspect == kNoNode ? Json() : Json(status.key_suspect)},
           {"missing_orders", status.is_missing_orders},
           {"quarantined", status.is_quarantined},
+          {"restored", status.is_restored},
+          {"received_message_count", status.received_message_count},
           {"neighbor_count", status.neighbor_count},
           {"routes", status.routes},
           {"queued_packet_count", status.queued_packet_count},
@@ -282,7 +284,9 @@ void from_json(const Json& json, Status& status) {
             .last_inbox_cursor = json.at("last_inbox_cursor"),
             .drop_counts = json.at("drop_counts"),
             .is_missing_orders = json.value("missing_orders", false),
-            .is_quarantined = json.value("quarantined", false)};
+            .is_quarantined = json.value("quarantined", false),
+            .is_restored = json.value("restored", false),
+            .received_message_count = json.value("received_message_count", std::uint64_t{0})};
   if (const Json& pump = json.at("pump"); !pump.is_null()) status.pump = pump.get<NodeId>();
   if (const Json& key = json.at("key_id"); !key.is_null()) status.key_id = parse_key_id(key);
   if (const Json& error = json.at("storage_error"); !error.is_null()) {

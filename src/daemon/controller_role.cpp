@@ -22,7 +22,8 @@ class ControllerRole final : public NodeRole {
         node_(context.platform, context.identity, context.settings, context.observer,
               mark_file_.get_mark(), &tag_archive_),
         archive_(context.directory.get_inbox_archive_path(), node_),
-        range_file_(context.directory.get_cursor_range_path()) {
+        range_file_(context.directory.get_cursor_range_path(),
+                    node_.get_status().last_inbox_cursor) {
     node_.set_solar(is_solar);
     // An image with another copy id has replaced the one of the previous boot, perhaps in place.
     const bool is_replaced =
@@ -30,8 +31,6 @@ class ControllerRole final : public NodeRole {
         node_.get_disk_copy_id() !=
             directory_.read_copy_id(initial_cursor_, /*is_flash_replaced=*/false);
     if (!is_replaced) return;
-    // This includes an upgrade from a release without copy ids, which may start from a backup.
-    if (!directory_.get_boots().empty()) start_cursor_range();
     node_.set_disk_copy_id(directory_.read_copy_id(initial_cursor_, /*is_flash_replaced=*/true));
   }
 
@@ -48,7 +47,7 @@ class ControllerRole final : public NodeRole {
     const std::optional<Instant> close_time = node_.get_valve_close_time();
     if (close_time && std::exchange(recorded_close_time_, close_time) != close_time)
       directory_.record_opening(node_.get_status().last_inbox_cursor);
-    update_cursor_ranges();
+    range_file_.retry_save(clock_.get_time());
     tag_archive_.retry_save(clock_.get_time());
     archive_.archive_messages(clock_.get_time());
   }
@@ -57,29 +56,11 @@ class ControllerRole final : public NodeRole {
     if (method == "send") return send_message(request);
     if (method == "valve_state") return get_valve_state(request);
     if (method == "set_battery") return set_battery(request);
-    if (method != "cursor_ranges") return std::nullopt;
-    request.reject_unknown_fields();
-    return client::encode_cursor_ranges(range_file_.get_ranges());
+    if (method == "cursor_ranges") return list_cursor_ranges(range_file_.get_ranges(), request);
+    return std::nullopt;
   }
 
  private:
-  /// Each boot starts at most one.
-  void start_cursor_range() {
-    if (!std::exchange(has_cursor_range_, true)) range_file_.insert_range(initial_cursor_);
-  }
-
-  /// The pump also reveals an earlier disk with its orphan ranges, or by continuing a stream.
-  void update_cursor_ranges() {
-    range_file_.retry_save(clock_.get_time());
-    if (node_.has_lost_history()) start_cursor_range();
-    if (initial_cursor_ != InboxCursor{} || !range_file_.get_ranges().empty()) return;
-    const auto first = node_.read_inbox(InboxCursor{});
-    if (node_.has_orphan_ranges() ||
-        (first && first->cursor == InboxCursor{1} && first->id.sequence != SequenceNumber{})) {
-      start_cursor_range();
-    }
-  }
-
   client::SendResult send_message(Request& request) {
     const NodeId destination =
         request.take_optional<NodeId>("destination").value_or(node_.get_pump_id());
@@ -123,7 +104,6 @@ class ControllerRole final : public NodeRole {
   CursorRangeFile range_file_;
   /// The end of the inbox when this boot began.
   InboxCursor initial_cursor_ = node_.get_status().last_inbox_cursor;
-  bool has_cursor_range_ = false;
   /// That of the opening which `directory_` has recorded last.
   std::optional<Instant> recorded_close_time_;
 };

@@ -10,6 +10,10 @@ namespace fieldmesh::daemon {
 namespace {
 
 constexpr DocumentFormat kCursorRangeFormat{"fieldmesh-cursor-ranges", 1};
+/// Fits in one line of the local socket.
+constexpr std::size_t kRangePageSize = 2048;
+/// The file can grow by about 100 ranges on a full disk.
+constexpr std::size_t kSpareRangeBytes = 4096;
 
 client::CursorRanges parse_cursor_ranges(nlohmann::ordered_json& document) {
   return client::decode_cursor_ranges(document);
@@ -17,21 +21,29 @@ client::CursorRanges parse_cursor_ranges(nlohmann::ordered_json& document) {
 
 }  // namespace
 
-CursorRangeFile::CursorRangeFile(std::filesystem::path path) : path_(std::move(path)) {
-  if (std::error_code error; !std::filesystem::exists(path_, error) && !error) return;
-  if (auto ranges = load_document(path_, kCursorRangeFormat, parse_cursor_ranges)) {
-    ranges_ = *std::move(ranges);
-  } else {
-    spdlog::warn("{}", ranges.error().message);
-    insert_range(InboxCursor{});
-  }
+Json list_cursor_ranges(const client::CursorRanges& ranges, Request& request) {
+  const std::size_t begin = std::min<std::size_t>(
+      request.take_optional<std::uint64_t>("first").value_or(0), ranges.size());
+  request.reject_unknown_fields();
+  const auto page =
+      std::span(ranges).subspan(begin, std::min(kRangePageSize, ranges.size() - begin));
+  Json result = client::encode_cursor_ranges({page.begin(), page.end()});
+  if (begin + page.size() < ranges.size()) result["next"] = begin + page.size();
+  return result;
 }
 
-void CursorRangeFile::insert_range(InboxCursor last_shared) {
-  const std::uint64_t offset = station::choose_cursor_offset(
-      ranges_.empty() ? 0 : ranges_.back().offset, last_shared, station::get_system_time());
-  std::erase_if(ranges_, [=](const auto& range) { return range.after >= last_shared; });
-  ranges_.push_back({last_shared, offset});
+CursorRangeFile::CursorRangeFile(std::filesystem::path path, InboxCursor initial_cursor)
+    : path_(std::move(path)) {
+  if (std::error_code error; std::filesystem::exists(path_, error) || error) {
+    if (auto ranges = load_document(path_, kCursorRangeFormat, parse_cursor_ranges)) {
+      ranges_ = *std::move(ranges);
+    } else {
+      spdlog::warn("{}", ranges.error().message);
+      initial_cursor = {};
+    }
+  }
+  station::append_cursor_range(
+      ranges_, station::choose_cursor_range(ranges_, initial_cursor, station::get_system_time()));
   save_ranges();
 }
 
@@ -44,7 +56,8 @@ void CursorRangeFile::retry_save(Instant now) {
 void CursorRangeFile::save_ranges() {
   client::Json document = create_document(kCursorRangeFormat);
   document.update(client::encode_cursor_ranges(ranges_));
-  const Result<> result = write_file_atomically(path_, document.dump() + '\n');
+  const std::string text = document.dump() + '\n';
+  const Result<> result = write_file_with_spare(path_, text, text.size() + kSpareRangeBytes);
   if (!result && !is_save_due_) spdlog::warn("{}", result.error().message);
   is_save_due_ = !result;
 }

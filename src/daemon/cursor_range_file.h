@@ -1,20 +1,21 @@
-// A controller's restored or new disk reuses inbox cursors. Its ranges keep the cursors of
+// A restored or new disk reuses inbox cursors. A controller's ranges keep the cursors of
 // `fieldmesh inbox` unique, as the database's do on a pump.
 #pragma once
 
 #include "client/cursor_ranges.h"
-#include "daemon/data_directory.h"
+#include "daemon/node_role.h"
 
 namespace fieldmesh::daemon {
 
+/// The local socket's `cursor_ranges`: one page of `ranges`.
+Json list_cursor_ranges(const client::CursorRanges& ranges, Request& request);
+
 class CursorRangeFile {
  public:
-  /// If the file is damaged, every message gets a new cursor.
-  explicit CursorRangeFile(std::filesystem::path path);
+  /// Gives a new offset to the messages after `initial_cursor`, or to all if the file is damaged.
+  CursorRangeFile(std::filesystem::path path, InboxCursor initial_cursor);
 
   const client::CursorRanges& get_ranges() const { return ranges_; }
-  /// Gives a new offset to the messages after `last_shared`.
-  void insert_range(InboxCursor last_shared);
   /// Repeats a failed write, at most once a second.
   void retry_save(Instant now);
 

@@ -36,10 +36,7 @@ Manifest parse_manifest(Json& document) {
                     .node = document.at("node"),
                     .public_key = parse_hex_field<PublicKey>(document, "public_key"),
                     .root_key = parse_hex_field<RootPublicKey>(document, "root_key")};
-  for (const Json& boot : document.at("boots")) {
-    manifest.boots.push_back({client::parse_boot_id(boot.at("id").get<std::string>()).value(),
-                              boot.at("initial_cursor")});
-  }
+  manifest.boots = client::decode_boot_history(document.at("boots"));
   if (document.contains("anchor_time_ns"))
     manifest.anchor_time_ns = document.at("anchor_time_ns").get<std::int64_t>();
   manifest.is_unconfirmed =
@@ -328,10 +325,7 @@ Result<> DataDirectory::save_manifest() {
                                  {"access", status->access},
                                  {"final", status->is_final}};
   }
-  Json& boots = document["boots"] = Json::array();
-  for (const auto& [id, initial_cursor] : manifest_.boots) {
-    boots.push_back({{"id", client::format_boot_id(id)}, {"initial_cursor", initial_cursor}});
-  }
+  document["boots"] = client::encode_boot_history(manifest_.boots);
   Result<> result =
       write_file_with_spare(get_manifest_path(), document.dump(2) + '\n', kMaxManifestBytes);
   is_save_due_ = !result;

@@ -1,11 +1,14 @@
 #pragma once
 
+#include "client/boot_history.h"
 #include "core/identity/identity.h"
-#include "daemon/boot_history.h"
 #include "host/file.h"
 #include "pump/wall_clock.h"
 
 namespace fieldmesh::daemon {
+
+using client::BootHistory;
+using client::BootRecord;
 
 /// Tells a change of the anchor's owner or mode, which also sets its change time, from a restore.
 struct AnchorStatus {

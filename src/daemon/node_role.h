@@ -47,6 +47,8 @@ class NodeRole {
   }
   /// The current failure of any store that the role has besides the flash.
   virtual std::optional<std::string> get_storage_error() const { return std::nullopt; }
+  /// True if a pump has started from a restored directory or a replaced database.
+  virtual bool has_detected_restore() const { return false; }
   /// True while a node that started from a restored directory exchanges no payload.
   virtual bool is_quarantined() { return false; }
 };

@@ -56,7 +56,7 @@ Json read_heard_devices(PumpNode& node, Request& request) {
     if (reporter != id) devices.push_back({id, encode_reporter(reporter)});
   }
   return {{"devices", std::move(devices)},
-{"full_reporters", std::move(full_reporters)},
+          {"full_reporters", std::move(full_reporters)},
           {"next", entry == reporters.end() ? Json() : Json(entry->first)}};
 }
 

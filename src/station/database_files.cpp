@@ -11,6 +11,7 @@
 #include <set>
 #include <tuple>
 
+#include "core/base/mix_bits.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh::station {
@@ -40,6 +41,9 @@ constexpr off_t kMaxRewrittenLogBytes = off_t{64} << 20U;
 /// that is free to change. The low part leaves room for SQLite's own increments.
 constexpr unsigned kGenerationShift = 8;
 constexpr std::uint32_t kGenerationMask = INT32_MAX >> kGenerationShift;
+/// A generation is followed by one of this many, at random, so that two copies of a file diverge.
+/// They stay in step once in this many times, and an unrelated log matches once in 4,096.
+constexpr std::uint32_t kSuccessorCount = 2048;
 
 /// The beginning of the `-shm` file.
 struct LogIndex {
@@ -82,6 +86,10 @@ constexpr off_t get_frame_offset(std::uint32_t frame_index) {
 
 fs::path get_log_path(sqlite3* connection) {
   return sqlite3_filename_wal(sqlite3_db_filename(connection, "main"));
+}
+
+fs::path get_migration_reserve_path(fs::path database_path) {
+  return database_path.replace_extension("reserve");
 }
 
 off_t get_file_size(int descriptor) {
@@ -184,6 +192,10 @@ Bytes<Size> read_file_header(const Database& database, int offset) {
   return bytes;
 }
 
+std::uint32_t get_first_successor(std::uint32_t generation) {
+  return static_cast<std::uint32_t>(mix_bits(generation + std::uint64_t{1}));
+}
+
 bool has_matching_generation(const Database& database) {
   // The open query is a read transaction, which no checkpoint can pass.
   Query row = database.start_query("PRAGMA schema_version");
@@ -191,7 +203,10 @@ bool has_matching_generation(const Database& database) {
   const std::uint32_t log_generation = row.get_integer<std::uint32_t>(0) >> kGenerationShift;
   const Bytes<4> cookie = read_file_header<4>(database, kSchemaCookieOffset);
   const std::uint32_t file_generation = Reader(cookie).read_u32() >> kGenerationShift;
-  return ((log_generation - file_generation) & kGenerationMask) <= 1;
+  // Version 0.3.0 incremented the generation.
+  return ((log_generation - file_generation) & kGenerationMask) <= 1 ||
+         ((log_generation - get_first_successor(file_generation)) & kGenerationMask) <
+             kSuccessorCount;
 }
 
 /// True if the log was written after the file was put in place.
@@ -236,6 +251,12 @@ bool is_empty_log(const fs::path& path) {
 
 bool has_rollback_header(const Database& database) {
   return read_file_header<1>(database, kWriteVersionOffset)[0] == kRollbackWriteVersion;
+}
+
+int read_file_version(const Database& database) {
+  constexpr int kUserVersionOffset = 60;
+  const Bytes<4> version = read_file_header<4>(database, kUserVersionOffset);
+  return static_cast<int>(Reader(version).read_u32());
 }
 
 bool is_unused_database(const fs::path& path) {
@@ -308,7 +329,12 @@ void advance_log_generation(Database& database) {
   const volatile LogIndex& index = map_log_index(database.get_handle());
   if (index.checkpointed_count < index.frame_count) return;
   const auto cookie = database.query_integer<std::uint32_t>("PRAGMA schema_version");
-  set_log_generation(database, (cookie >> kGenerationShift) + 1);
+  std::uint32_t generation = 0;  // That of an unused database.
+  for (std::random_device entropy; generation == 0;) {
+    generation = (get_first_successor(cookie >> kGenerationShift) + entropy() % kSuccessorCount) &
+                 kGenerationMask;
+  }
+  set_log_generation(database, generation);
 }
 
 void check_file_size(const Database& database) {
@@ -329,6 +355,23 @@ void check_file_size(const Database& database) {
         fmt::format("{}: the file is truncated to {} bytes, and lacks page {} of {}", path.native(),
                     size, page, page_count));
   }
+}
+
+void allocate_migration_reserve(const fs::path& database_path) {
+  const fs::path path = get_migration_reserve_path(database_path);
+  std::error_code error;
+  // Readings need the space more than a later version does.
+  if (fs::space(fs::absolute(path).parent_path(), error).available < 8 * kMigrationReserveBytes)
+    return;
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kSecretFileMode));
+  allocate_range(file.get(), 0, kMigrationReserveBytes);
+}
+
+void release_migration_reserve(const fs::path& database_path) {
+  std::error_code error;
+  // Some file systems reuse the blocks only after the deletion is durable.
+  if (fs::remove(get_migration_reserve_path(database_path), error))
+    std::ignore = sync_directory(fs::absolute(database_path).parent_path());
 }
 
 DatabaseFiles::DatabaseFiles(sqlite3* connection)

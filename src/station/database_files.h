@@ -10,6 +10,15 @@ namespace fieldmesh::station {
 /// The write-ahead log keeps this much space, so that commands and pruning need no free space.
 inline constexpr std::uintmax_t kReservedLogBytes = std::uintmax_t{2} << 20U;
 
+/// Twice the rows of 13,000 controllers: once for the log, and once for the file. No migration
+/// rewrites the messages.
+inline constexpr std::uintmax_t kMigrationReserveBytes = std::uintmax_t{16} << 20U;
+
+/// Keeps kMigrationReserveBytes allocated in an empty file beside the database, unless the disk is
+/// nearly full already. The version that next migrates the schema releases them first.
+void allocate_migration_reserve(const std::filesystem::path& database_path);
+void release_migration_reserve(const std::filesystem::path& database_path);
+
 /// Makes SQLite empty `-wal` and `-shm` files by overwriting them, in this process. Truncation
 /// would free their blocks, which a full disk does not give back.
 void install_truncation_hook();
@@ -20,6 +29,9 @@ bool is_empty_log(const std::filesystem::path& path);
 /// True if the file's header is not in WAL mode, like a backup's. SQLite nevertheless uses any
 /// write-ahead log that it finds, so the file may have one of its own.
 bool has_rollback_header(const Database& database);
+
+/// Returns the `user_version` in the file's own header. The write-ahead log may have a later one.
+int read_file_version(const Database& database);
 
 /// True if the file `path` is missing, or is a backup in which no daemon has completed a log
 /// generation. This process must have no connection to it, whose locks the call would release.
@@ -47,7 +59,7 @@ void randomize_log_generation(Database& database);
 /// The connection's cache is outdated afterwards, so it must not be used again.
 void overwrite_rollback_header(Database& database);
 
-/// Increments the log generation if the file holds every committed transaction, because SQLite may
+/// Draws the next log generation if the file holds every committed transaction, because SQLite may
 /// then restart the log. The caller holds the write lock of a connection in WAL mode.
 void advance_log_generation(Database& database);
 

@@ -8,11 +8,10 @@ namespace {
 /// No pump stores messages as fast, and the Unix time fits in a spreadsheet's 15 digits.
 using CursorTicks = std::chrono::duration<std::int64_t, std::ratio<1, 100'000>>;
 constexpr CursorTicks kMaxClockCursor{900'000'000'000'000};
-/// Without a usable clock, a random step separates two restores of one backup.
-constexpr std::uint64_t kMinRandomStep = kMinCursorOffset;
-constexpr std::uint64_t kMaxRandomStep = 1'000'000'000'000;
-
-}  // namespace
+/// Without a usable clock, a random step passes 10 days of a lost disk's readings. A corrected
+/// clock overtakes it within 3 hours.
+constexpr std::uint64_t kMinRandomStep = 100'000'000;
+constexpr std::uint64_t kMaxRandomStep = 1'000'000'000;
 
 // A range that starts at the present time follows those of every lost database too.
 std::uint64_t choose_cursor_offset(std::uint64_t previous_offset, InboxCursor last_shared,
@@ -23,17 +22,27 @@ std::uint64_t choose_cursor_offset(std::uint64_t previous_offset, InboxCursor la
       return first_cursor - to_underlying(last_shared);
   }
   std::random_device entropy;
-  return previous_offset + std::uniform_int_distribution(kMinRandomStep, kMaxRandomStep)(entropy);
+  return std::max(previous_offset, kMinCursorOffset) +
+         std::uniform_int_distribution(kMinRandomStep, kMaxRandomStep)(entropy);
 }
 
-void insert_cursor_range(Database& database, InboxCursor last_shared, InboxCursor last_stored,
-                         WallTime now) {
-  const std::uint64_t offset = choose_cursor_offset(
-      database.query_integer<std::uint64_t>("SELECT max(cursor_offset) FROM cursor_ranges"),
-      last_shared, now);
-  database.execute_statement("DELETE FROM cursor_ranges WHERE after_cursor >= ?", last_shared);
-  database.execute_statement("INSERT INTO cursor_ranges VALUES (?, ?, ?)", last_shared, offset,
-                             last_stored);
+}  // namespace
+
+client::CursorRange choose_cursor_range(const client::CursorRanges& ranges, InboxCursor last_shared,
+                                        WallTime now) {
+  return {last_shared,
+          choose_cursor_offset(ranges.empty() ? 0 : ranges.back().offset, last_shared, now)};
+}
+
+void append_cursor_range(client::CursorRanges& ranges, const client::CursorRange& range) {
+  std::erase_if(ranges, [&](const auto& earlier) { return earlier.after >= range.after; });
+  ranges.push_back(range);
+}
+
+void insert_cursor_range(Database& database, const client::CursorRange& range) {
+  database.execute_statement("DELETE FROM cursor_ranges WHERE after_cursor >= ?", range.after);
+  database.execute_statement("INSERT INTO cursor_ranges VALUES (?1, ?2, ?1)", range.after,
+                             range.offset);
 }
 
 client::CursorRanges load_cursor_ranges(const Database& database) {

@@ -11,13 +11,13 @@ using client::ReadingCursor;
 /// No inbox cursor is as large.
 inline constexpr std::uint64_t kMinCursorOffset = 10'000'000'000;
 
-/// Returns an offset above `previous_offset` for the messages after `last_shared`.
-std::uint64_t choose_cursor_offset(std::uint64_t previous_offset, InboxCursor last_shared,
-                                   WallTime now);
+/// Returns a range for the messages after `last_shared`, with an offset above all of `ranges`.
+client::CursorRange choose_cursor_range(const client::CursorRanges& ranges, InboxCursor last_shared,
+                                        WallTime now);
 
-/// Gives a new offset to the messages after `last_shared`, including those up to `last_stored`.
-void insert_cursor_range(Database& database, InboxCursor last_shared, InboxCursor last_stored,
-                         WallTime now);
+/// Both replace the ranges that begin at or after `range`.
+void append_cursor_range(client::CursorRanges& ranges, const client::CursorRange& range);
+void insert_cursor_range(Database& database, const client::CursorRange& range);
 
 client::CursorRanges load_cursor_ranges(const Database& database);
 ReadingCursor to_reading_cursor(const Database& database, InboxCursor cursor);

@@ -61,6 +61,8 @@ Result<Database> open_existing_database(const fs::path& path) {
 
   Database database(path, Database::Access::kReadWrite);
   set_checkpoint_on_close(database, false);
+  // Before the first query, which may need space for the index of the log.
+  if (read_file_version(database) < kSchemaVersion) release_migration_reserve(path);
   if (has_foreign_log(database)) {
     // The operator may have kept the database that it belongs to.
     fs::rename(path.native() + "-wal", path.native() + "-wal.replaced");
@@ -99,9 +101,11 @@ Result<Database> open_existing_database(const fs::path& path) {
   int is_persistent = 1;
   sqlite3_file_control(database.get_handle(), "main", SQLITE_FCNTL_PERSIST_WAL, &is_persistent);
   database.manage_files();
-  // The first generation then shows is_unused_database() that this backup has been opened.
-  if (has_rollback_header(database)) database.get_files().require_checkpoint();
+  // This run's log then has a generation of its own, which no run of a copy shares. The first one
+  // also shows is_unused_database() that a backup has been opened.
+  database.get_files().require_checkpoint();
   migrate_schema(database, version);
+  allocate_migration_reserve(path);
   set_checkpoint_on_close(database, true);
   return database;
 }

@@ -60,15 +60,6 @@ std::vector<Command> select_commands(const Database& database, std::string_view 
   }
 }
 
-/// True if `source` has a message in (`after`, `last`], or one after `after` that is pruned.
-bool has_sent_between(const Database& database, NodeId source, InboxCursor after,
-                      InboxCursor last) {
-  return database.query_integer<bool>(
-      "SELECT EXISTS (SELECT 1 FROM inbox WHERE source = ?1 AND cursor > ?2 AND cursor <= ?3) "
-      "OR EXISTS (SELECT 1 FROM pruned_sources WHERE source = ?1 AND last_cursor > ?2)",
-      source, after, last);
-}
-
 void write_move_history(Database& database, const MoveHistory& history) {
   std::vector<std::uint8_t> bytes;
   for (const NodeId id : history.moved_ids)
@@ -116,11 +107,6 @@ SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintm
           "(SELECT last_pruned_cursor FROM inbox_pruning))")) {}
 
 bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
-  for (const NodeId id : batch.refilling_ids) {
-    if (is_cursor_range_due_ || is_late_refill(id)) continue;
-    is_cursor_range_due_ = true;
-    last_shared_cursor_ = find_earliest_loss(id);
-  }
   std::optional<std::size_t> uncertain_count_before;
   try {
     if (std::ranges::any_of(batch.messages, is_reading)) check_available_space();
@@ -132,8 +118,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
     database_.run_transaction([&] {
       // Only a transaction that writes a page shows that the disk has recovered.
       if (has_failed_) rewrite_header();
-      if (is_cursor_range_due_ && !has_cursor_range_)
-        insert_cursor_range(database_, last_shared_cursor_, last_cursor_, clock_.get_wall_time());
+      if (pending_range_) insert_cursor_range(database_, *pending_range_);
       if (!batch.messages.empty()) insert_messages(batch.messages);
       disk_loss_log_.write_batch(database_, batch, clock_.get_wall_time());
       write_ranges(database_, batch.ranges);
@@ -178,7 +163,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   }
   has_failed_ = false;
   disk_loss_log_.handle_commit();
-  has_cursor_range_ = is_cursor_range_due_;
+  pending_range_.reset();
   has_command_change_ |= !batch.commands.empty();
   for (const ControllerRow& row : batch.controllers)
     has_command_change_ |= written_controller_ids_.insert(row.id).second;
@@ -191,61 +176,17 @@ void SqlitePumpStore::rewrite_header() {
 }
 
 void SqlitePumpStore::start_cursor_range() {
-  is_cursor_range_due_ = true;
+  client::CursorRanges ranges;
+  // With a damaged table no reading cursor can be given out, but commands must still work.
+  if (!try_store_access([&] { ranges = load_cursor_ranges(database_); })) return;
+  pending_range_ = choose_cursor_range(ranges, last_cursor_, clock_.get_wall_time());
   std::ignore = commit_batch({});
 }
 
-void SqlitePumpStore::load_unfinished_refills() {
-  for (const ControllerRow& row : load_controllers()) {
-    if (parse_controller_row(row).losses.count_expected() > 0)
-      unfinished_refill_ids_.insert(row.id);
-  }
-}
-
-bool SqlitePumpStore::is_late_refill(NodeId source) const {
-  try {
-    const client::CursorRanges ranges = load_cursor_ranges(database_);
-    if (ranges.empty()) return false;
-    const auto had_caught_up = [&](NodeId id) {
-      return !unfinished_refill_ids_.contains(id) &&
-             has_sent_between(database_, id, ranges.back().after, initial_cursor_);
-    };
-    if (had_caught_up(source)) return false;
-    // A further rollback would have made such a controller refill before it sent anything new.
-    for (Query row = database_.start_query("SELECT id FROM controllers"); row.fetch_row();) {
-      const auto id = row.get_integer<NodeId>(0);
-      if (had_caught_up(id) && has_sent_between(database_, id, initial_cursor_, last_cursor_))
-        return true;
-    }
-    return false;
-  } catch (const DatabaseError&) {
-    return false;
-  }
-}
-
-InboxCursor SqlitePumpStore::find_earliest_loss(NodeId source) const try {
-  // A controller refills before it sends anything new, so the loss follows its last message.
-  const auto last_sent = database_.query_integer<InboxCursor>(
-      "SELECT coalesce((SELECT max(cursor) FROM inbox WHERE source = ?1), "
-      "(SELECT last_cursor FROM pruned_sources WHERE source = ?1))",
-      source);
-  const client::CursorRanges ranges = load_cursor_ranges(database_);
-  // The loss that began the last range may explain the refill.
-  if (!ranges.empty() &&
-      (last_sent <= ranges.back().after || unfinished_refill_ids_.contains(source))) {
-    return initial_cursor_;
-  }
-  const auto next_boot = boot_cursors_.lower_bound(last_sent);
-  if (next_boot == boot_cursors_.end()) return initial_cursor_;
-  // The boots before the first one are unknown.
-  const InboxCursor earliest = next_boot == boot_cursors_.begin() ? last_sent : *next_boot;
-  // The messages of version 0.2.0 precede the first clock run, and keep their cursors: a controller
-  // that is upgraded with a new identity file refills its former pump's messages.
-  const auto upgrade_cursor = database_.query_integer<InboxCursor>(
-      "SELECT coalesce(min(first_cursor) - 1, ?) FROM clock_runs", initial_cursor_);
-  return std::min(std::max(earliest, upgrade_cursor), initial_cursor_);
-} catch (const DatabaseError&) {
-  return initial_cursor_;
+client::CursorRanges SqlitePumpStore::list_cursor_ranges() const {
+  client::CursorRanges ranges = load_cursor_ranges(database_);
+  if (pending_range_) append_cursor_range(ranges, *pending_range_);
+  return ranges;
 }
 
 void SqlitePumpStore::check_available_space() {

@@ -52,11 +52,11 @@ class SqlitePumpStore final : public PumpStore {
   /// Returns the number that delete_commands() has deleted.
   std::size_t prune_commands(const CommandPage& page);
 
-  /// Call it if another database may have used the cursors after the initial one. If the disk
-  /// refuses the new range, it is part of the next successful commit.
+  /// Call it once, before the first message: another database may have used the next cursors. If
+  /// the disk refuses the new range, it is part of the next successful commit.
   void start_cursor_range();
-  /// Whether this boot has committed a range, and a controller's row.
-  bool has_cursor_range() const { return has_cursor_range_; }
+  /// Whether this boot has committed its range, and a controller's row.
+  bool has_cursor_range() const { return !pending_range_; }
   bool has_written_controllers() const { return !written_controller_ids_.empty(); }
   CommandMark query_command_mark() const { return station::query_command_mark(database_); }
   bool contains_command_mark(const CommandMark& mark) const {
@@ -64,11 +64,7 @@ class SqlitePumpStore final : public PumpStore {
   }
   /// True at first, and if query_command_mark() may have changed since the last call.
   [[nodiscard]] bool take_command_change() { return std::exchange(has_command_change_, false); }
-  client::CursorRanges list_cursor_ranges() const { return load_cursor_ranges(database_); }
-  /// Call it before the first commit, so that a refill that continues does not count as a new loss.
-  void load_unfinished_refills();
-  /// An earlier boot began at `cursor`. A loss that only a refill reveals may have preceded it.
-  void add_boot_cursor(InboxCursor cursor) { boot_cursors_.insert(cursor); }
+  client::CursorRanges list_cursor_ranges() const;
 
   DiskLossLog& get_disk_loss_log() { return disk_loss_log_; }
 
@@ -91,11 +87,6 @@ class SqlitePumpStore final : public PumpStore {
  private:
   /// Dirties one page, without changing it.
   void rewrite_header();
-  /// True if the loss that began the last cursor range explains a refill by `source`.
-  bool is_late_refill(NodeId source) const;
-  /// Returns the initial cursor of the first boot that may have followed the loss which `source`
-  /// refills.
-  InboxCursor find_earliest_loss(NodeId source) const;
   void check_available_space();
   void check_log_size(std::uintmax_t available_bytes);
   void insert_messages(const std::vector<InboxMessage>& messages);
@@ -105,16 +96,11 @@ class SqlitePumpStore final : public PumpStore {
   WallClock& clock_;
   std::uintmax_t reserved_bytes_;
   InboxCursor last_cursor_;
-  InboxCursor initial_cursor_ = last_cursor_;
   DiskLossLog disk_loss_log_{clock_.get_wall_time(), last_cursor_};
-  std::set<InboxCursor> boot_cursors_;
-  /// Each boot starts at most one range, at this cursor.
-  InboxCursor last_shared_cursor_ = initial_cursor_;
-  bool is_cursor_range_due_ = false;
-  bool has_cursor_range_ = false;
+  /// The range of this boot, until it is committed.
+  std::optional<client::CursorRange> pending_range_;
   bool has_command_change_ = true;
   std::set<NodeId> written_controller_ids_;
-  std::set<NodeId> unfinished_refill_ids_;
   std::string commit_error_;
   bool has_failed_ = false;
   std::size_t uncertain_batch_count_ = 0;

@@ -103,7 +103,9 @@ class LocalStation:
             database.executescript(script)
 
     def insert_old_readings(self, count: int, interval_s: int = 1) -> None:
-        """Fills the empty inbox with one reading each `interval_s` after 2020-01-01T00:00Z."""
+        """Fills the empty inbox with one reading each `interval_s` after 2020-01-01T00:00Z.
+
+        Their cursors are 1 to `count`, as those of a released version."""
         self.mesh.stop_node(PUMP)
         self.execute_sql(
             "station.db",
@@ -114,6 +116,7 @@ class LocalStation:
                                          (1577836800 + n * {interval_s}) * 1000,
                                          CAST(printf('%0200d', n) AS BLOB) FROM series;
                 INSERT INTO inbox_minutes SELECT min(cursor), received_at_ms / 60000 * 60000
-                                          FROM inbox GROUP BY 2;""",
+                                          FROM inbox GROUP BY 2;
+                DELETE FROM cursor_ranges;""",
         )
         self.mesh.start_nodes(PUMP)

@@ -217,7 +217,7 @@ def test_pruning_needs_no_free_space(local_mesh, station, disk):
         for index in range(4000)
     ]
     assert "result" in replies[0] and "error" in replies[-1]
-    while pump.call_method("prune", through=1001)["deleted_count"] > 0:
+    while pump.call_method("prune", through=1001, boot=pump.greeting["boot"])["deleted_count"] > 0:
         continue
     assert pump.read_inbox() == []
 

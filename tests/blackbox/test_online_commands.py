@@ -32,12 +32,14 @@ def test_revocation_locks_the_thief_out_while_traffic_continues(local_mesh, run_
     new_key = local_mesh.get_status(PUMP)["key_id"]
     for node_id in NODE_IDS:
         assert (new_key in run_on_node(node_id, "status").stdout) == (node_id != THIEF)
-    assert run_on_node(PUMP, "inbox").stdout.splitlines() == [
-        "1 from 3: moisture 31%",
-        "2 from 4: not yet stolen",
-        "3 from 3: moisture 30%",
+    listing = run_on_node(PUMP, "inbox").stdout
+    cursor = int(listing.split()[0])
+    assert listing.splitlines() == [
+        f"{cursor} from 3: moisture 31%",
+        f"{cursor + 1} from 4: not yet stolen",
+        f"{cursor + 2} from 3: moisture 30%",
     ]
-    assert run_on_node(LEAF, "inbox").stdout == "1 from 1: sample now\n"
+    assert run_on_node(LEAF, "inbox").stdout.partition(" ")[2] == "from 1: sample now\n"
     assert "revoked" in run_on_node(PUMP, "send", "x", "--to", THIEF, expected_status=1).stderr
 
 
@@ -92,17 +94,20 @@ def test_inbox_escapes_every_byte_value(local_mesh, run_on_node, tmp_path):
 def test_inbox_resumes_from_a_cursor_and_follows(local_mesh, run_on_node):
     local_mesh.start_nodes(PUMP, RELAY)
     run_on_node(RELAY, "send", "a", "--wait")
+    cursor = int(run_on_node(PUMP, "inbox").stdout.split()[0])
     follower = local_mesh.start_process(
-        *(local_mesh.bin_directory / "fieldmesh", "inbox", "--follow", "--after=1", "--limit=2"),
-        *("--socket", local_mesh.get_data_directory(PUMP)),
+        *(local_mesh.bin_directory / "fieldmesh", "inbox", "--follow", "--limit=2"),
+        *("--after", cursor, "--socket", local_mesh.get_data_directory(PUMP)),
         stdout=subprocess.PIPE,
     )
     for payload in "bcd":
         run_on_node(RELAY, "send", payload, "--wait")
 
-    assert follower.communicate(timeout=TIMEOUT_S)[0] == "2 from 2: b\n3 from 2: c\n"
-    assert run_on_node(PUMP, "inbox", "--last", 1).stdout == "4 from 2: d\n"
-    assert "last cursor 4" in run_on_node(PUMP, "inbox", "--after", 5, expected_status=2).stderr
+    listing = follower.communicate(timeout=TIMEOUT_S)[0]
+    assert listing == f"{cursor + 1} from 2: b\n{cursor + 2} from 2: c\n"
+    assert run_on_node(PUMP, "inbox", "--last", 1).stdout == f"{cursor + 3} from 2: d\n"
+    result = run_on_node(PUMP, "inbox", "--after", cursor + 4, expected_status=2)
+    assert f"last cursor {cursor + 3}" in result.stderr
     run_on_node(PUMP, "inbox", "--after=-1", expected_status=2)
 
 

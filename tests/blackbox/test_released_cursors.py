@@ -24,5 +24,5 @@ def test_controller_skips_no_message_after_the_restore_of_a_released_backup(mesh
     for _ in range(2):
         run_on_node(PUMP, "send", "new", f"--to={RELAY}", "--wait")
 
-    result = run_on_node(RELAY, "inbox", f"--after={cursor}", expected_status=2)
-    assert "start at 0" in result.stderr
+    lines = run_on_node(RELAY, "inbox", f"--after={cursor}").stdout.splitlines()
+    assert [line.partition(": ")[2] for line in lines][-2:] == ["new", "new"]

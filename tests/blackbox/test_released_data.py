@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 import released_data
 from faulty_disk import MIB, FaultyDisk
-from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import LEAF, PUMP, RELAY, wait_until
 from local_station import LocalStation
 
@@ -128,11 +127,7 @@ def test_released_programs_cannot_take_new_records_for_their_own(mesh):
     assert json.loads((directory / "node.json").read_text())["version"] == 4
 
 
-@pytest.mark.parametrize("release", RELEASES_WITHOUT_RESERVE)
-@pytest.mark.parametrize(
-    "log_bytes", [MIB, pytest.param(0, marks=mark_known_issue("no transaction has room"))]
-)
-def test_prune_completes_an_upgrade_on_a_full_disk(mesh, log_bytes):
+def start_on_full_disk(mesh, log_bytes):
     station = LocalStation(mesh)
     station.execute_sql(
         "station.db",
@@ -148,13 +143,52 @@ def test_prune_completes_an_upgrade_on_a_full_disk(mesh, log_bytes):
     disk = FaultyDisk(mesh, PUMP)
     disk.set_capacity(0)
     disk.start_node()
-    pump = mesh.connect_client(PUMP)
-    pump.write_request("valve_open", controller=RELAY, duration_s=60)
-    assert pump.read_object()["error"]["code"] == "storage_failure"
+    return station, disk
 
-    pump.write_request("prune", through=1)
-    if "error" in (reply := pump.read_object()):
-        raise KnownIssueError(reply["error"]["message"])
+
+def request_error_code(pump, method, **parameters):
+    pump.write_request(method, **parameters)
+    return pump.read_object()["error"]["code"]
+
+
+@pytest.mark.parametrize("release", RELEASES_WITHOUT_RESERVE)
+def test_upgrade_without_any_space_refuses_writes_and_loses_nothing(mesh):
+    _, disk = start_on_full_disk(mesh, log_bytes=0)
+    pump = mesh.connect_client(PUMP)
+    opening = {"controller": RELAY, "duration_s": 60}
+    assert request_error_code(pump, "valve_open", **opening) == "storage_failure"
+    assert request_error_code(pump, "prune", through=1) == "storage_failure"
+    disk.clear_faults()
+    assert pump.call_method("valve_open", **opening)["state"] == "queued"
+    assert len(pump.read_inbox()) == 2000
+
+
+def test_migration_on_a_full_disk_uses_the_reserve(mesh):
+    """No release has left a reserve yet, so the file comes from another directory."""
+    mesh.nodes[PUMP] = mesh.start_process(
+        *mesh.get_daemon_command(PUMP, data_directory=mesh.directory / "other")
+    )
+    wait_until((mesh.directory / "other/node.sock").exists)
+    mesh.stop_node(PUMP)
+    directory = mesh.get_data_directory(PUMP)
+    (mesh.directory / "other/station.reserve").rename(directory / "station.reserve")
+    for path in directory.glob("station.db-*"):
+        path.unlink()
+    disk = FaultyDisk(mesh, PUMP)
+    disk.set_capacity(sum(path.stat().st_blocks * 512 for path in directory.iterdir()))
+    disk.start_node()
+    pump = mesh.connect_client(PUMP)
+    assert pump.call_method("valve_open", controller=RELAY, duration_s=60)["state"] == "queued"
+
+
+@pytest.mark.parametrize("release", RELEASES_WITHOUT_RESERVE)
+def test_prune_completes_an_upgrade_on_a_full_disk(mesh):
+    station, _ = start_on_full_disk(mesh, log_bytes=MIB)
+    pump = mesh.connect_client(PUMP)
+    assert request_error_code(pump, "valve_open", controller=RELAY, duration_s=60) == (
+        "storage_failure"
+    )
+    pump.call_method("prune", through=1)
     cutoff = time.strftime("%FT%TZ", time.gmtime())
     result = station.run_command("prune", f"--before={cutoff}", "--yes", "--json")
     assert json.loads(result.stdout)["deleted_count"] == 1999

@@ -10,7 +10,6 @@ from contextlib import closing
 
 import pytest
 from faulty_disk import FaultyDisk
-from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import LEAF, PUMP, RELAY, TIMEOUT_S, wait_until
 from test_station_data import parse_csv
 
@@ -34,9 +33,8 @@ def call_pump(station, method, **parameters):
         return pump.call_method(method, **parameters)
 
 
-def count_cursor_ranges(station):
-    """Each recognised replacement starts one."""
-    return len(call_pump(station, "cursor_ranges")["ranges"])
+def is_restore_recognised(station):
+    return call_pump(station, "status")["restored"]
 
 
 def test_backup_beside_the_log_of_a_crashed_pump_loses_nothing(local_mesh, station, tmp_path):
@@ -74,12 +72,12 @@ def test_database_replaced_beside_an_emptied_log_keeps_its_own(station, tmp_path
     station.mesh.start_nodes(PUMP)
     station.deliver_readings(b"acknowledged")
     assert export_payloads(station) == ["first", "acknowledged"]
-    ranges = call_pump(station, "cursor_ranges")
+    assert is_restore_recognised(station)
     station.mesh.stop_node(RELAY)
     station.mesh.stop_node(PUMP)
     station.mesh.start_nodes(PUMP)
     assert export_payloads(station) == ["first", "acknowledged"]
-    assert call_pump(station, "cursor_ranges") == ranges
+    assert not is_restore_recognised(station)
 
 
 def write_earlier_log(path, count):
@@ -160,6 +158,33 @@ def test_plain_copy_beside_a_newer_file_is_refused(local_mesh, station, tmp_path
     local_mesh.start_nodes(PUMP)
     station.deliver_readings(payloads[-1].encode())
     assert export_payloads(station) == payloads
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_log_of_a_diverged_copy_is_refused(station, tmp_path, stop_signal):
+    """Two histories draw the same generation once in 2,048 times, so one of two may go unnoticed."""
+
+    def run_from_common_copy(last_signal):
+        for path in (tmp_path / "common").iterdir():
+            shutil.copy(path, station.directory)
+        station.mesh.start_nodes(PUMP)
+        call_pump(station, "send", destination=LEAF, payload="aa")
+        station.mesh.stop_node(PUMP, last_signal)
+
+    station.deliver_readings(b"common")
+    station.mesh.stop_node(PUMP, stop_signal)
+    (tmp_path / "common").mkdir()
+    for name in ("station.db", "station.db-wal"):
+        shutil.copy(station.directory / name, tmp_path / "common")
+    errors = ""
+    for _ in range(2):
+        run_from_common_copy(signal.SIGTERM)
+        shutil.copy(station.directory / "station.db", tmp_path / "diverged")
+        run_from_common_copy(signal.SIGKILL)
+        shutil.copy(tmp_path / "diverged", station.directory / "station.db")
+        result = subprocess.run(station.get_command("export"), capture_output=True, text=True)
+        errors += result.stderr
+    assert "belongs to another copy" in errors
 
 
 def test_older_stores_beside_the_own_manifest_are_a_restore(station, tmp_path, run_on_node):
@@ -247,10 +272,10 @@ def test_reader_during_a_restore_does_not_make_the_next_start_one(
         station.mesh.start_nodes(PUMP)
         reader.rollback()
         station.deliver_readings(b"second")
-    ranges = call_pump(station, "cursor_ranges")
+    assert is_restore_recognised(station)
     station.mesh.stop_node(PUMP)
     station.mesh.start_nodes(PUMP)
-    assert call_pump(station, "cursor_ranges") == ranges
+    assert not is_restore_recognised(station)
     assert export_payloads(station) == ["first", "second"]
 
 
@@ -290,22 +315,20 @@ def test_restore_after_a_crash_follows_one_beside_a_reader(station, tmp_path, is
     assert export_payloads(station) == ["first", "second", "third"]
 
 
-@mark_known_issue("the reader holds the index of the replaced log")
-def test_restore_after_a_crash_starts_beside_an_idle_reader(station, tmp_path):
+def test_file_that_replaces_a_crashed_database_beside_a_reader_is_refused(station, tmp_path):
+    """The reader holds the index of the replaced log. `restore` creates new files instead."""
     station.deliver_readings(b"first")
     station.run_command("backup", tmp_path / "backup")
     station.deliver_readings(b"second")
     with open_reader(station):
         station.mesh.stop_node(PUMP)
         subprocess.run(["cp", tmp_path / "backup/station.db", station.directory], check=True)
-        result = subprocess.run(
-            ["timeout", "30", *map(str, station.mesh.get_daemon_command(PUMP))],
-            capture_output=True,
-            text=True,
-        )
-    if "database is locked" in result.stderr:
-        raise KnownIssueError(result.stderr)
-    assert result.returncode == 124, "the daemon must run until the timeout"
+        command = station.mesh.get_daemon_command(PUMP)
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert result.returncode == 1 and "database is locked" in result.stderr
+        station.run_command("restore", tmp_path / "backup")
+        station.mesh.start_nodes(PUMP)
+    assert export_payloads(station)[0] == "first"
 
 
 @pytest.mark.parametrize("has_reader", [False, True])
@@ -330,11 +353,12 @@ def test_disk_fault_at_the_first_start_of_a_restore_loses_nothing(station, tmp_p
     disk.clear_faults()
     shutil.copy(tmp_path / "backup/station.db", disk.control_directory / "durable")
     disk.start_node()
+    assert is_restore_recognised(station)
     station.deliver_readings(b"second")
     station.mesh.stop_node(RELAY)
     disk.cut_power()
     assert export_payloads(station) == ["first", "second"]
-    assert count_cursor_ranges(station) == 1
+    assert not is_restore_recognised(station)
 
 
 def test_copy_that_lacks_only_a_cancel_is_recognised(local_mesh, station, tmp_path):
@@ -348,7 +372,7 @@ def test_copy_that_lacks_only_a_cancel_is_recognised(local_mesh, station, tmp_pa
     local_mesh.stop_node(PUMP)
     shutil.copytree(copy, station.directory, dirs_exist_ok=True)
     local_mesh.start_nodes(PUMP)
-    assert count_cursor_ranges(station) == 1
+    assert is_restore_recognised(station)
 
 
 def test_return_to_the_database_from_before_a_restore_is_recognised(local_mesh, station, tmp_path):
@@ -364,7 +388,7 @@ def test_return_to_the_database_from_before_a_restore_is_recognised(local_mesh, 
     local_mesh.stop_node(PUMP)
     local_mesh.stop_node(RELAY)
     start_from_database(station, newer)
-    assert count_cursor_ranges(station) == 1
+    assert is_restore_recognised(station)
 
 
 def test_copy_is_recognised_after_a_power_loss(local_mesh, station, tmp_path):
@@ -374,12 +398,12 @@ def test_copy_is_recognised_after_a_power_loss(local_mesh, station, tmp_path):
     durable_mark = disk.control_directory / "durable/station.mark"
     shutil.copy(station.directory / "station.mark", durable_mark)
     disk.start_node()
-    assert count_cursor_ranges(station) == 0
+    assert not is_restore_recognised(station)
     call_pump(station, "valve_close", controller=RELAY)
     local_mesh.stop_node(PUMP)
     shutil.copy(durable_mark, station.directory)
     start_from_database(station, copy)
-    assert count_cursor_ranges(station) == 1
+    assert is_restore_recognised(station)
 
 
 def test_export_of_a_version_3_database_keeps_its_cursor_ranges(local_mesh, station):
@@ -387,7 +411,7 @@ def test_export_of_a_version_3_database_keeps_its_cursor_ranges(local_mesh, stat
     local_mesh.stop_node(PUMP, signal.SIGTERM)
     station.execute_sql(
         "station.db",
-        "INSERT INTO cursor_ranges VALUES (0, 1000000, 0);"
+        "REPLACE INTO cursor_ranges VALUES (0, 1000000, 0);"
         "DROP TABLE assignment_table; PRAGMA user_version = 3",
     )
     rows = parse_csv(station.run_command("export").stdout)

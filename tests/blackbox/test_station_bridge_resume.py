@@ -79,12 +79,12 @@ def test_aborted_handshake_does_not_rewind_the_bridge(station, tmp_path):
     wait_until(lambda: not link.is_abort_due)
     station.deliver_readings(b"last")
     cursors = []
-    while 1501 not in cursors:
+    while not cursors or cursors[-1] <= 1500:
         message = messages.get(timeout=TIMEOUT_S)
         if message.topic.endswith("/event/up"):
             cursors.append(json.loads(message.payload)["cursor"])
     assert cursors.count(1) == 1
-    assert set(cursors) == set(range(1, 1502))
+    assert set(cursors[:-1]) == set(range(1, 1501))
 
 
 @pytest.mark.parametrize("is_attempt_aborted", [False, True])
@@ -120,9 +120,9 @@ def test_access_list_without_the_checkpoint_topic_keeps_the_bridge_online(statio
     start_subscriber(broker)
     wait_until(broker.client.is_connected)
     broker.start_bridge()
-    for cursor in range(1, 11):
-        station.deliver_readings(b"reading")
-        assert broker.read_event("up")["cursor"] == cursor
+    for index in range(10):
+        station.deliver_readings(b"reading %d" % index)
+        assert broker.read_event("up")["text"] == f"reading {index}"
         time.sleep(0.2)  # Each reading gets a checkpoint, which the broker denies.
     assert [message.payload for message in broker.queues["conn"].queue] == [b"online"]
 

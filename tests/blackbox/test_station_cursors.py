@@ -1,14 +1,13 @@
 """An incremental export misses no reading, or is refused."""
 
 import json
+import re
 import shutil
 import signal
-import subprocess
 import time
 
 import pytest
 from faulty_disk import FaultyDisk
-from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import LEAF, PUMP, RELAY, THIEF, find_free_port, wait_until
 from test_station_data import parse_csv, start_export
 
@@ -80,7 +79,7 @@ def test_restored_database_is_remembered_after_a_failed_start(local_mesh, statio
     disk.start_node()
     local_mesh.stop_node(PUMP)
     local_mesh.start_nodes(PUMP)
-    assert local_mesh.connect_client(PUMP).call_method("cursor_ranges")["ranges"]
+    assert local_mesh.connect_client(PUMP).call_method("status")["restored"]
     wait_until(lambda: not (station.directory / "station.replaced").exists())
 
 
@@ -109,36 +108,29 @@ def test_prune_takes_the_cursor_that_the_command_line_prints(station, tmp_path, 
 
 
 def test_plain_copy_that_lacks_a_command_counts_as_a_restore(local_mesh, station, tmp_path):
-    def restart_and_count_ranges():
-        local_mesh.stop_node(PUMP)
-        local_mesh.start_nodes(PUMP)
-        return len(local_mesh.connect_client(PUMP).call_method("cursor_ranges")["ranges"])
-
     local_mesh.stop_node(PUMP, signal.SIGTERM)
     shutil.copytree(station.directory, tmp_path / "copy")
     local_mesh.start_nodes(PUMP)
     local_mesh.stop_node(RELAY)
     pump = local_mesh.connect_client(PUMP)
     pump.call_method("valve_close", controller=RELAY)
-    assert restart_and_count_ranges() == 0
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    assert not local_mesh.get_status(PUMP)["restored"]
     restore_pump(station, tmp_path / "copy", "restored database")
-    assert restart_and_count_ranges() == 1
+    assert local_mesh.get_status(PUMP)["restored"]
 
 
-def test_follower_prints_the_cursors_that_a_refill_assigns(local_mesh, station):
-    station.insert_old_readings(1)
-    follower = local_mesh.start_process(
-        local_mesh.bin_directory / "fieldmesh", "inbox", "--follow", "-s", station.directory,
-        stdout=subprocess.PIPE,
+def test_inbox_converts_more_ranges_than_one_reply_holds(station, run_on_node):
+    count = 5000
+    station.insert_old_readings(count)
+    station.execute_sql(
+        "station.db",
+        "INSERT INTO cursor_ranges SELECT cursor - 1, 100000000000000 + cursor * 1000, 0 FROM inbox",
     )
-    assert follower.stdout.readline().startswith("1 ")
-    station.execute_sql("station.db", "INSERT INTO cursor_ranges VALUES (1, 1000000, 1)")
-
-    def has_new_cursor():
-        station.deliver_readings(b"new")
-        return int(follower.stdout.readline().split()[0]) > 1_000_000
-
-    wait_until(has_new_cursor, timeout_s=20)
+    expected = [row[0] for row in parse_csv(station.run_command("export").stdout)]
+    lines = run_on_node(PUMP, "inbox", "--after", expected[-3]).stdout.splitlines()
+    assert [line.split()[0] for line in lines] == expected[-2:]
 
 
 def test_late_refill_after_a_restart_keeps_the_cursors(local_mesh, station, tmp_path):
@@ -169,7 +161,7 @@ def test_cursor_from_another_restore_of_the_backup_skips_nothing(station, tmp_pa
     cursor = read_pages(station, 0)[-1]["cursor"]
     restore_pump(station, tmp_path / "backup", "restored database")
     station.deliver_readings(b"second restore")
-    assert station.get_json(f"readings?after={cursor}", 400)["error"]["code"] == "cursor_unknown"
+    assert station.get_reading_texts(f"after={cursor}") == ["first restore", "second restore"]
     assert read_pages(station, 0)[-1]["cursor"] > cursor
 
 
@@ -196,7 +188,7 @@ def test_pruned_and_future_cursors_are_refused(station):
     station.insert_old_readings(10)
     station.start_server()
     station.run_command("prune", "--before=2020-01-01T00:00:06Z", "--yes")
-    for cursor, code in ((4, "cursor_pruned"), (11, "cursor_ahead")):
+    for cursor, code in ((4, "cursor_pruned"), (10**15, "cursor_ahead")):
         for path in ("readings", "readings.csv"):
             assert station.get_json(f"{path}?after={cursor}", 400)["error"]["code"] == code
     assert "after=5" in station.run_command("export", "--after=4", expected_status=1).stderr
@@ -259,6 +251,7 @@ def test_prune_with_a_cursor_from_before_a_restore_keeps_unread_messages(station
     [
         "empty directory",
         "pump restarted too",
+        "pump emptied too",
         "no reading",
         "no reading, pump restarted too",
         "deleted flash",
@@ -285,7 +278,8 @@ def test_inbox_cursor_of_a_controller_survives_its_lost_disk(station, run_on_nod
     shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns("node.sock"))
     mesh.start_nodes(RELAY)
     deliver_message(b"old")
-    assert list_messages(0) == [(1, b"saved"), (2, b"old")]
+    (_, saved), (cursor, old) = list_messages(0)
+    assert (saved, old) == (b"saved", b"old")
     mesh.stop_node(RELAY)
     if loss == "deleted flash":
         (directory / "flash.bin").unlink()
@@ -296,18 +290,20 @@ def test_inbox_cursor_of_a_controller_survives_its_lost_disk(station, run_on_nod
         shutil.rmtree(directory)
     if loss == "restored":
         shutil.copytree(tmp_path / "backup", directory)
-    if "pump restarted too" in loss:
+    if "pump" in loss:
         mesh.stop_node(PUMP)
+        if "emptied" in loss:
+            shutil.rmtree(station.directory)
         mesh.start_nodes(PUMP)
     mesh.start_nodes(RELAY)
     deliver_message(b"first")
     deliver_message(b"second")
 
-    messages = wait_until(lambda: list_messages(2))
+    messages = wait_until(lambda: list_messages(cursor))
     assert [payload for _, payload in messages] == [b"first", b"second"]
     mesh.stop_node(RELAY)
     mesh.start_nodes(RELAY)
-    assert list_messages(2) == messages
+    assert list_messages(cursor) == messages
     assert list_messages(messages[0][0]) == messages[1:]
 
 
@@ -336,7 +332,6 @@ def test_restart_before_the_first_refill_skips_nothing(local_mesh, station, tmp_
     for payload in (b"new 1", b"new 2"):
         station.deliver_readings(payload, source=THIEF)
         restart_pump()
-    assert local_mesh.connect_client(PUMP).call_method("cursor_ranges")["ranges"] == []
     local_mesh.start_nodes(RELAY)
     station.deliver_readings(b"last")
 
@@ -345,7 +340,6 @@ def test_restart_before_the_first_refill_skips_nothing(local_mesh, station, tmp_
     assert [row[6] for row in rows] == expected
 
 
-@mark_known_issue("the refill looks like a late one for the restore of the copy")
 def test_copy_before_the_first_refill_skips_nothing(local_mesh, station, tmp_path):
     station.deliver_readings(b"lost")
     cursor = parse_csv(station.run_command("export").stdout)[-1][0]
@@ -359,32 +353,81 @@ def test_copy_before_the_first_refill_skips_nothing(local_mesh, station, tmp_pat
     local_mesh.start_nodes(RELAY)
     station.deliver_readings(b"last")
     rows = parse_csv(station.run_command("export", "--after", cursor).stdout)
-    if "new" not in [row[6] for row in rows]:
-        raise KnownIssueError("the reading from before the copy is skipped")
+    assert [row[6] for row in rows] == ["new", "lost", "last"]
 
 
-def refill_after_an_upgrade(local_mesh, station):
-    """The lost disk had cursor 1, and the old version has stored 10 readings on the next one."""
+def test_refill_keeps_the_cursors_from_before_an_upgrade(local_mesh, station):
     local_mesh.start_nodes(THIEF)
     station.deliver_readings(b"refilled", source=THIEF)
     for node_id in (RELAY, THIEF, PUMP):
         local_mesh.stop_node(node_id, signal.SIGTERM)
     shutil.rmtree(station.directory)
     local_mesh.start_nodes(PUMP)
-    station.insert_old_readings(10)  # As those of version 0.2.0, they are in no clock run.
+    station.insert_old_readings(10)
     local_mesh.start_nodes(THIEF)
     station.deliver_readings(b"last", source=THIEF)
-
-
-def test_refill_keeps_the_cursors_from_before_an_upgrade(local_mesh, station):
-    refill_after_an_upgrade(local_mesh, station)
     rows = parse_csv(station.run_command("export", "--after=10").stdout)
     assert [row[6] for row in rows] == ["refilled", "last"]
 
 
-@mark_known_issue("the readings from before the upgrade are never renumbered")
-def test_upgrade_before_the_first_refill_skips_nothing(local_mesh, station):
-    refill_after_an_upgrade(local_mesh, station)
-    rows = parse_csv(station.run_command("export", "--after=1").stdout)
-    if rows != parse_csv(station.run_command("export").stdout):
-        raise KnownIssueError("the first reading of the new disk is skipped")
+@pytest.mark.parametrize("history", ["restart", "restored directory", "abandoned copy"])
+def test_cursor_with_its_boot_skips_nothing(local_mesh, station, run_on_node, tmp_path, history):
+    """The cursors of an abandoned copy are older than the client's, although it has read none."""
+    station.deliver_readings(b"saved")
+    station.run_command("backup", tmp_path / "backup")
+    if history == "abandoned copy":
+        local_mesh.start_nodes(THIEF)
+        station.deliver_readings(b"abandoned", source=THIEF)
+        local_mesh.stop_node(THIEF)
+        station.run_command("backup", tmp_path / "abandoned")
+        restore_pump(station, tmp_path / "backup", "restored directory")
+    station.deliver_readings(b"read")
+    station.start_server()
+    page = station.get_json("readings")
+    station.stop_server()
+    cursor, boot = page["readings"][-1]["cursor"], page["boot"]
+    item = json.loads(run_on_node(PUMP, "inbox", "--json", "--last=1").stdout)
+    assert (item["cursor"], item["boot"]) == (cursor, boot)
+
+    if history == "restart":
+        local_mesh.stop_node(PUMP)
+        local_mesh.start_nodes(PUMP)
+    else:
+        source = "abandoned" if history == "abandoned copy" else "backup"
+        restore_pump(station, tmp_path / source, "restored directory")
+    station.deliver_readings(b"new")
+    station.start_server()
+    expected = {
+        "restart": ["new"],
+        "restored directory": ["read", "new"],
+        "abandoned copy": ["saved", "abandoned", "read", "new"],
+    }[history]
+    query = f"after={cursor}&boot={boot}"
+    assert station.get_reading_texts(query) == expected
+    content = station.send_request(f"/api/v1/readings.csv?{query}")[1].decode()
+    assert [row[6] for row in parse_csv(content)] == expected
+    lines = run_on_node(PUMP, "inbox", f"--after={cursor}", f"--boot={boot}").stdout.splitlines()
+    assert [line.partition(": ")[2] for line in lines] == expected
+
+
+def test_boot_needs_a_cursor_and_16_digits(station, run_on_node):
+    station.start_server()
+    for query in ("boot=0123456789abcdef", "after=1&boot=123"):
+        assert station.get_json(f"readings?{query}", 400)["error"]["code"] == "bad_request"
+        options = [f"--{parameter}" for parameter in query.split("&")]
+        assert "--boot" in run_on_node(PUMP, "inbox", *options, expected_status=2).stderr
+
+
+def test_message_counter_starts_at_zero_after_a_restore(station, tmp_path):
+    def read_counter():
+        metrics = station.send_request("/metrics")[1].decode()
+        return int(re.search(r"^fieldmesh_received_messages_total (\d+)", metrics, re.M)[1])
+
+    station.deliver_readings(b"saved")
+    station.run_command("backup", tmp_path / "backup")
+    station.deliver_readings(b"lost")
+    station.start_server()
+    assert read_counter() == 2
+    station.mesh.stop_node(RELAY)
+    restore_pump(station, tmp_path / "backup", "restored database")
+    assert read_counter() == 0

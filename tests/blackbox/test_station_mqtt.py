@@ -156,7 +156,9 @@ def test_no_reading_is_skipped_when_each_process_restarts(local_mesh, station, b
     local_mesh.start_nodes(PUMP)
     station.deliver_readings(b"last")
     events += broker.read_uplinks_until("last")
-    assert get_distinct_values(events, "cursor") == list(range(1, 5004))
+    stored = [reading["cursor"] for reading in station.get_json("readings?after=5000")["readings"]]
+    assert len(stored) == 3
+    assert get_distinct_values(events, "cursor") == [*range(1, 5001), *stored]
 
 
 def test_replaced_database_rewinds_the_cursor(local_mesh, station, broker):

@@ -17,8 +17,7 @@ struct ReadingCursorTest : testing::Test, SqliteFixture {
     return to_reading_cursor(Database(path, Database::Access::kReadOnly), InboxCursor{cursor});
   }
   std::uint64_t translate_cursor(ReadingCursor cursor) const {
-    return to_underlying(
-        translate_reading_cursor(store->list_cursor_ranges(), cursor).value().cursor);
+    return to_underlying(translate_reading_cursor(store->list_cursor_ranges(), cursor).cursor);
   }
 };
 
@@ -31,29 +30,22 @@ TEST_F(ReadingCursorTest, LostCursorResumesAtTheLastSharedMessage) {
   EXPECT_EQ(translate_cursor(get_reading_cursor(3)), 3);
 }
 
-TEST_F(ReadingCursorTest, LossThatAControllerRevealsRenumbersThisBootOnce) {
-  ASSERT_TRUE(store->commit_batch({.messages = {make_message(3)}}));
-  ASSERT_TRUE(store->commit_batch({.messages = {make_message(4)}, .refilling_ids = {NodeId{7}}}));
-  EXPECT_EQ(translate_cursor(ReadingCursor{3}), 2);
-  const client::CursorRanges ranges = store->list_cursor_ranges();
-  EXPECT_TRUE(translate_reading_cursor(ranges, ReadingCursor{3}).value().may_be_renumbered);
-  EXPECT_FALSE(translate_reading_cursor(ranges, ReadingCursor{4}).value().may_be_renumbered);
-  const ReadingCursor cursor = get_reading_cursor(4);
-  ASSERT_TRUE(store->commit_batch({.messages = {make_message(5)}, .refilling_ids = {NodeId{7}}}));
-  EXPECT_EQ(get_reading_cursor(4), cursor);
-}
-
-TEST_F(ReadingCursorTest, OnlyAControllerThatHadCaughtUpRevealsAFurtherLoss) {
-  store->start_cursor_range();
-  ASSERT_TRUE(
-      store->commit_batch({.messages = {make_message(3)}, .controllers = {{NodeId{7}, {1}}}}));
-  reopen_store();
-  ASSERT_TRUE(store->commit_batch({.messages = {make_message(4)}}));
-  const ReadingCursor cursor = get_reading_cursor(4);
-  ASSERT_TRUE(store->commit_batch({.refilling_ids = {NodeId{8}}}));
-  EXPECT_EQ(get_reading_cursor(4), cursor);
-  ASSERT_TRUE(store->commit_batch({.refilling_ids = {NodeId{7}}}));
-  EXPECT_EQ(translate_cursor(cursor), 3);
+TEST_F(ReadingCursorTest, EachStartKeepsEarlierCursorsAndOnlyAStartWithMessagesKeepsItsRange) {
+  std::vector<ReadingCursor> cursors;
+  for (std::uint32_t cursor = 3; cursor <= 5; ++cursor) {
+    for (int start_index = 0; start_index < 2; ++start_index) {
+      reopen_store();
+      store->start_cursor_range();  // The clock stands still.
+    }
+    ASSERT_TRUE(store->commit_batch({.messages = {make_message(cursor)}}));
+    cursors.push_back(get_reading_cursor(cursor));
+  }
+  EXPECT_EQ(store->list_cursor_ranges().size(), 3);
+  EXPECT_TRUE(std::ranges::is_sorted(cursors));
+  for (std::uint32_t cursor = 3; cursor <= 5; ++cursor) {
+    EXPECT_EQ(get_reading_cursor(cursor), cursors[cursor - 3]);
+    EXPECT_EQ(translate_cursor(cursors[cursor - 3]), cursor);
+  }
 }
 
 TEST(CursorRangeTest, EachReplacementOfADatabaseHasLargerCursors) {

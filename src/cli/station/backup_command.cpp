@@ -1,5 +1,3 @@
-#include <csignal>
-
 #include "cli/station/station_command.h"
 #include "cli/terminal.h"
 #include "station/service/backup.h"
@@ -12,12 +10,8 @@ struct BackupOptions {
 };
 
 void run_backup(const BackupOptions& options, const PumpDirectory& directory, Output& output) {
-  static volatile std::sig_atomic_t is_interrupted = 0;
-  for (const int signal_number : {SIGINT, SIGTERM}) {
-    std::signal(signal_number, [](int) { is_interrupted = 1; });
-  }
   create_backup(directory, options.output_directory, ProgressBar("Copying, then verifying"),
-                [] { return is_interrupted != 0; });
+                catch_stop_signals());
   output.print_result(
       {{"backup", options.output_directory}},
       fmt::format("Created and verified {}. It holds session keys, so keep it private.",

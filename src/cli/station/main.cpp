@@ -9,6 +9,7 @@ void add_commands(CLI::App& app) {
   add_export_command(app);
   add_coverage_command(app);
   add_backup_command(app);
+  add_restore_command(app);
   add_prune_command(app);
 }
 
@@ -17,6 +18,6 @@ void add_commands(CLI::App& app) {
 
 int main(int argc, char** argv) {
   return fieldmesh::run_command_line("fieldmesh-station",
-                                     "Serve, export, back up and prune the data of a pump",
+                                     "Serve, export, back up, restore and prune the data of a pump",
                                      fieldmesh::station::add_commands, argc, argv);
 }

@@ -1,5 +1,6 @@
 #include "cli/station/station_command.h"
 
+#include <csignal>
 #include <iostream>
 
 #include "station/service/node_files_copy.h"
@@ -16,6 +17,14 @@ void set_throwing_action(CLI::App& command, std::function<void(Output&)> action)
       return code == kBadRequest ? make_input_error("{}", message) : make_failure("{}", message);
     }
   });
+}
+
+std::function<bool()> catch_stop_signals() {
+  static volatile std::sig_atomic_t is_interrupted = 0;
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    std::signal(signal_number, [](int) { is_interrupted = 1; });
+  }
+  return [] { return is_interrupted != 0; };
 }
 
 PumpDirectory find_pump_directory(const std::string& path) {

@@ -10,12 +10,15 @@ void add_serve_command(CLI::App& parent);
 void add_export_command(CLI::App& parent);
 void add_coverage_command(CLI::App& parent);
 void add_backup_command(CLI::App& parent);
+void add_restore_command(CLI::App& parent);
 void add_prune_command(CLI::App& parent);
 
 using StationAction = std::function<void(const PumpDirectory&, Output&)>;
 
 /// As set_action(), for an action that throws.
 void set_throwing_action(CLI::App& command, std::function<void(Output&)> action);
+/// Returns a function that is true after SIGINT or SIGTERM, which no longer end the process.
+std::function<bool()> catch_stop_signals();
 /// Throws ServiceError unless `path` has a database.
 PumpDirectory find_pump_directory(const std::string& path);
 /// As set_throwing_action(). Adds --data-directory.

@@ -36,33 +36,39 @@ void check_available_space(const fs::path& parent_directory, std::uintmax_t rema
   const std::uintmax_t required_bytes = remaining_bytes + kSpareBytes;
   const std::uintmax_t available_bytes = fs::space(parent_directory).available;
   if (available_bytes >= required_bytes) return;
-  throw ServiceError(kInternalError, "the backup needs {} MB, but {} has {} MB available",
+  throw ServiceError(kInternalError, "the copy needs {} MB, but {} has {} MB available",
                      required_bytes / 1'000'000, parent_directory.native(),
                      available_bytes / 1'000'000);
 }
 
 }  // namespace
 
+void copy_pump_directory(const PumpDirectory& source, const PumpDirectory& target,
+                         const CopyProgress& report_progress,
+                         const std::function<bool()>& is_cancelled) {
+  const fs::path parent_directory = target.get_root().parent_path();
+  check_available_space(parent_directory, measure_used_bytes(source));
+  copy_files(source, target, [&](std::size_t copied_count, std::size_t message_count) {
+    if (is_cancelled()) throw std::runtime_error("interrupted");
+    // The node and other programs use space meanwhile.
+    check_available_space(parent_directory, 0);
+    report_progress(copied_count, message_count);
+  });
+  verify_station_database(target.get_database_path(), is_cancelled);
+}
+
 void create_backup(const PumpDirectory& source, const fs::path& output_directory,
                    const CopyProgress& report_progress, const std::function<bool()>& is_cancelled) {
   const fs::path target = (fs::absolute(output_directory) / "").parent_path();
   if (fs::exists(target)) throw ServiceError(kBadRequest, "{} already exists", target.native());
   unwrap_result(ensure_directory(target.parent_path()));
-  check_available_space(target.parent_path(), measure_used_bytes(source));
 
   std::string partial = target.native() + ".partial-XXXXXX";
   if (!::mkdtemp(partial.data())) {
     throw ServiceError(kInternalError, "cannot create {}: {}", partial, describe_errno());
   }
   try {
-    const PumpDirectory copy(partial);
-    copy_files(source, copy, [&](std::size_t copied_count, std::size_t message_count) {
-      if (is_cancelled()) throw std::runtime_error("interrupted");
-      // The node and other programs use space meanwhile.
-      check_available_space(target.parent_path(), 0);
-      report_progress(copied_count, message_count);
-    });
-    verify_station_database(copy.get_database_path(), is_cancelled);
+    copy_pump_directory(source, PumpDirectory(partial), report_progress, is_cancelled);
     fs::rename(partial, target);
   } catch (const std::exception& error) {
     std::error_code ignored_error;

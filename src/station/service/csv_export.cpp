@@ -25,10 +25,10 @@ std::string format_csv_rows(const std::vector<StoredMessage>& readings, const Si
 }
 
 CsvExport::CsvExport(Database database, std::shared_ptr<const SiteIndex> sites,
-                     const QueryParameters& parameters)
+                     const QueryParameters& parameters, const client::BootHistory& boots)
     : database_(std::move(database)),
       sites_(std::move(sites)),
-      scan_(database_, *sites_, parse_reading_query(parameters, *sites_, database_)) {}
+      scan_(database_, *sites_, parse_reading_query(parameters, *sites_, database_, boots)) {}
 
 std::string CsvExport::read_chunk() {
   if (std::exchange(is_header_due_, false)) return kReadingCsvHeader;

@@ -13,9 +13,9 @@ std::string format_csv_rows(const std::vector<StoredMessage>& readings, const Si
 /// Converts the readings of a ReadingScan to CSV.
 class CsvExport {
  public:
-  /// `parameters` are as for parse_reading_query(), but `limit` is ignored.
+  /// `parameters` and `boots` are as for parse_reading_query(), but `limit` is ignored.
   CsvExport(Database database, std::shared_ptr<const SiteIndex> sites,
-            const QueryParameters& parameters);
+            const QueryParameters& parameters, const client::BootHistory& boots = {});
   CsvExport(const CsvExport&) = delete;
   CsvExport& operator=(const CsvExport&) = delete;
 

@@ -143,8 +143,10 @@ HttpResponse serve_valves(StationContext& station, const HttpRequest& request) {
 
 HttpResponse serve_readings(StationContext& station, const HttpRequest& request) {
   const auto sites = station.sites.get_snapshot().index;
+  // Before the database: a boot that is older than the readings can only make them repeat.
+  const auto boots = station.directory.read_boots().value_or(client::BootHistory{});
   const Database database = station.directory.open_database();
-  ReadingQuery query = parse_reading_query(request.parameters, *sites, database);
+  ReadingQuery query = parse_reading_query(request.parameters, *sites, database, boots);
   const std::size_t page_size = query.filter.max_count;
   query.filter.max_count = page_size + 1;
   const auto readings = query_readings(database, *sites, query);
@@ -154,7 +156,9 @@ HttpResponse serve_readings(StationContext& station, const HttpRequest& request)
     if (page.size() < page_size) page.push_back(encode_reading(reading, *sites));
   }
   return make_json_response(
-      {{"readings", std::move(page)}, {"has_more", readings.size() > page_size}});
+      {{"readings", std::move(page)},
+       {"has_more", readings.size() > page_size},
+       {"boot", client::format_boot_id(boots.empty() ? client::BootId{} : boots.back().id)}});
 }
 
 HttpResponse serve_coverage(StationContext& station, const HttpRequest& request) {
@@ -184,7 +188,8 @@ HttpResponse serve_csv(const ConcurrencyLimit& limit, StationContext& station,
     throw ServiceError(kBadRequest, "an export takes no limit");
   const auto sites = station.sites.get_snapshot().index;
   const auto csv =
-      std::make_shared<CsvExport>(station.directory.open_database(), sites, request.parameters);
+      std::make_shared<CsvExport>(station.directory.open_database(), sites, request.parameters,
+                                  station.directory.read_boots().value_or(client::BootHistory{}));
   return {.headers = {{"Content-Type", "text/csv; charset=utf-8"},
                       {"Content-Disposition", "attachment; filename=readings.csv"}},
           .read_chunk = [csv, permit = limit.acquire_permit()] { return csv->read_chunk(); }};

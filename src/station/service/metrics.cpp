@@ -37,8 +37,9 @@ void add_node_metrics(const client::Status& node, MetricWriter& writer) {
   writer.add_metric("neighbors", "The pump's radio neighbours.", node.neighbor_count);
   writer.add_metric("queued_packets", "Packets waiting for the radio.", node.queued_packet_count);
   writer.add_metric("queued_commands", "Unacknowledged commands.", node.queued_message_count);
-  writer.add_metric("received_messages_total", "Readings and valve reports ever stored.",
-                    to_underlying(node.last_inbox_cursor));
+  writer.add_metric("received_messages_total",
+                    "Readings and valve reports stored since fieldmeshd started.",
+                    node.received_message_count);
   writer.start_family("dropped_frames_total", "Frames dropped since fieldmeshd started.");
   for (const auto& [reason, count] : node.drop_counts) writer.add_sample("reason", reason, count);
 }

@@ -59,6 +59,20 @@ std::string extract_order_pages(const fs::path& path) {
   return orders;
 }
 
+/// Returns a discarded value if the file is missing or damaged.
+nlohmann::json read_manifest(const PumpDirectory& directory) {
+  return nlohmann::json::parse(read_file(directory.get_manifest_path()).value_or(""), nullptr,
+                               /*allow_exceptions=*/false);
+}
+
+/// Returns 0 for the versions that did not record it.
+std::uint32_t read_highest_epoch(const PumpDirectory& directory) {
+  const nlohmann::json manifest = read_manifest(directory);
+  return manifest.contains("epoch") && manifest.at("epoch").is_number_unsigned()
+             ? manifest.at("epoch").get<std::uint32_t>()
+             : 0;
+}
+
 }  // namespace
 
 void copy_node_files(const PumpDirectory& source, const PumpDirectory& target) {
@@ -74,16 +88,27 @@ void copy_node_files(const PumpDirectory& source, const PumpDirectory& target) {
   if (const fs::path path = source.get_root() / kFlashFileName; fs::exists(path))
     write_copy(kFlashFileName, extract_order_pages(path));
   // Under its own name, an outdated list would select the device that a site had then.
-  if (const fs::path path = source.get_site_list_path(); fs::exists(path))
+  if (const fs::path path = find_site_list_for_export(source); fs::exists(path))
     write_copy(kBackupSiteListName, unwrap_result(read_file(path)));
+}
+
+void copy_newer_orders(const PumpDirectory& source, const PumpDirectory& target) {
+  if (read_highest_epoch(source) <= read_highest_epoch(target)) return;
+  std::string orders;
+  try {
+    orders = extract_order_pages(source.get_root() / kFlashFileName);
+  } catch (const ServiceError&) {
+    return;
+  }
+  unwrap_result(
+      write_file_atomically(target.get_root() / kFlashFileName, orders, {.mode = kSecretFileMode}));
 }
 
 fs::path find_site_list_for_export(const PumpDirectory& directory) {
   const fs::path backup_path = directory.get_root() / kBackupSiteListName;
   if (fs::exists(directory.get_site_list_path()) || !fs::exists(backup_path))
     return directory.get_site_list_path();
-  const auto manifest =
-      nlohmann::json::parse(read_file(directory.get_manifest_path()).value_or(""), nullptr, false);
+  const nlohmann::json manifest = read_manifest(directory);
   const bool is_backup =
       manifest.contains("anchor_time_ns") && manifest.at("anchor_time_ns") == kBackupAnchorTimeNs;
   return is_backup ? backup_path : directory.get_site_list_path();

@@ -55,6 +55,13 @@ Result<RootPublicKey> PumpDirectory::read_root_key() const {
   });
 }
 
+Result<client::BootHistory> PumpDirectory::read_boots() const {
+  return read_manifest_field<client::BootHistory>(
+      get_manifest_path(), [](const client::Json& manifest) {
+        return client::decode_boot_history(manifest.at("boots"));
+      });
+}
+
 Database PumpDirectory::open_database() const {
   Database database = open_read_only(get_database_path());
   if (const int version = database.query_integer<int>("PRAGMA user_version");

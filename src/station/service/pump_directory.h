@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/boot_history.h"
 #include "station/sqlite_pump_store.h"
 
 namespace fieldmesh::station {
@@ -20,9 +21,10 @@ class PumpDirectory {
   Path get_mqtt_token_path() const { return root_ / "mqtt.token"; }
   Path get_site_list_path() const { return root_ / "sites.json"; }
 
-  /// Neither needs the running node.
+  /// None needs the running node.
   [[nodiscard]] Result<NodeId> read_pump_id() const;
   [[nodiscard]] Result<RootPublicKey> read_root_key() const;
+  [[nodiscard]] Result<client::BootHistory> read_boots() const;
 
   /// Both are read-only.
   Database open_database() const;

@@ -9,19 +9,23 @@ namespace {
 
 constexpr std::uint64_t kMaxPageSize = 10'000;
 
-client::CursorTranslation translate_cursor(const Database& database, std::string_view name,
-                                           std::uint64_t value) {
-  if (const auto result =
-          translate_reading_cursor(load_cursor_ranges(database), ReadingCursor{value}))
-    return *result;
-  throw ServiceError(
-      "cursor_unknown",
-      "{}={} is from a database that a restore has replaced; select by time, or start at 0", name,
-      value);
+client::CursorTranslation translate_cursor(const Database& database, std::uint64_t value) {
+  return translate_reading_cursor(load_cursor_ranges(database), ReadingCursor{value});
 }
 
-InboxCursor find_resume_cursor(const Database& database, std::uint64_t after) {
-  const InboxCursor cursor = translate_cursor(database, "after", after).cursor;
+std::optional<client::BootId> parse_boot(const QueryParameters& parameters) {
+  const auto entry = parameters.find("boot");
+  if (entry == parameters.end()) return std::nullopt;
+  if (!parameters.contains("after")) throw ServiceError(kBadRequest, "boot requires after");
+  if (const auto boot = client::parse_boot_id(entry->second)) return boot;
+  throw ServiceError(kBadRequest, "boot must have 16 hexadecimal digits");
+}
+
+InboxCursor find_resume_cursor(const Database& database, std::uint64_t after,
+                               std::optional<client::BootId> boot,
+                               const client::BootHistory& boots) {
+  InboxCursor cursor = translate_cursor(database, after).cursor;
+  if (boot) cursor = find_shared_cursor(boots, *boot, cursor);
   const auto last = database.query_integer<InboxCursor>(
       "SELECT coalesce((SELECT max(cursor) FROM inbox), last_pruned_cursor) FROM inbox_pruning");
   if (cursor <= last) return cursor;
@@ -32,7 +36,7 @@ InboxCursor find_resume_cursor(const Database& database, std::uint64_t after) {
 }
 
 InboxCursor find_end_cursor(const Database& database, std::uint64_t before) {
-  const auto [cursor, is_exact, may_be_renumbered] = translate_cursor(database, "before", before);
+  const auto [cursor, is_exact, may_be_renumbered] = translate_cursor(database, before);
   if (!may_be_renumbered) return InboxCursor{to_underlying(cursor) + (is_exact ? 0 : 1)};
   throw ServiceError(
       "cursor_unknown",
@@ -72,7 +76,8 @@ SiteSelection resolve_site(std::string_view text, const SiteIndex& sites) {
 }
 
 ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites,
-                                 const Database& database) {
+                                 const Database& database, const client::BootHistory& boots) {
+  const std::optional<client::BootId> boot = parse_boot(parameters);
   ReadingQuery query;
   TimeRange times;
   for (const auto& [name, text] : parameters) {
@@ -84,7 +89,7 @@ ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIn
       query.filter.received = times;
     } else if (name == "after") {
       if (const std::uint64_t after = parse_integer(name, text, 0, INT64_MAX); after > 0) {
-        query.resume_cursor = query.filter.after = find_resume_cursor(database, after);
+        query.resume_cursor = query.filter.after = find_resume_cursor(database, after, boot, boots);
       }
     } else if (name == "before") {
       query.filter.before = find_end_cursor(database, parse_integer(name, text, 0, INT64_MAX));
@@ -95,7 +100,7 @@ ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIn
         throw ServiceError(kBadRequest, "order must be oldest or newest");
       }
       query.filter.is_newest_first = text == "newest";
-    } else {
+    } else if (name != "boot") {
       throw ServiceError(kBadRequest, "unknown parameter {}", name);
     }
   }

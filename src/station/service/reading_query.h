@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "client/boot_history.h"
 #include "station/inbox_query.h"
 #include "station/service/service_error.h"
 #include "station/service/site_index.h"
@@ -25,9 +26,9 @@ std::uint64_t parse_integer(std::string_view name, std::string_view text, std::u
 SiteSelection resolve_site(std::string_view text, const SiteIndex& sites);
 
 /// Throws ServiceError for an unknown, repeated or invalid parameter, and for a cursor that
-/// `database` cannot translate.
+/// `database` cannot translate. The parameter `boot` is looked up in `boots`.
 ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites,
-                                 const Database& database);
+                                 const Database& database, const client::BootHistory& boots = {});
 
 /// Throws ServiceError if readings of the selected devices after `query.resume_cursor` have been
 /// pruned. Call it after query_readings(), because pruning may run concurrently.

@@ -1,0 +1,78 @@
+#include "daemon/restore_handler.h"
+
+namespace fieldmesh::daemon {
+
+RestoreHandler::RestoreHandler(DataDirectory& directory, station::SqlitePumpStore& store,
+                               PumpNode& node, CommandMethods& commands, bool is_replaced,
+                               FarmRecords records)
+    : directory_(directory),
+      store_(store),
+      node_(node),
+      commands_(commands),
+      command_mark_(directory) {
+  node_.set_listed_pumps(records.provisioned_pumps);
+  if (const Result<> result = detect_outdated_stores(); !result)
+    throw std::runtime_error(result.error().message);
+  is_replacement_pending_ = is_replaced || directory_.is_new_copy() || lacks_marked_command();
+  has_detected_restore_ = is_replacement_pending_ || directory_.is_restored();
+  if (is_replacement_pending_) store_.get_disk_loss_log().report_replacement();
+  store_.start_cursor_range();
+  node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records));
+  if (!is_replacement_pending_) return;
+  node_.handle_restore();
+  commands_.close_valves_in_doubt();
+}
+
+Result<> RestoreHandler::detect_outdated_stores() {
+  const RevocationLog& revocations = node_.get_revocation_log();
+  const bool is_flash_outdated =
+      revocations.is_flash_outdated() || revocations.get_floor().epoch < directory_.get_epoch();
+  if (is_flash_outdated && !directory_.is_restored()) return directory_.record_outdated_flash();
+  WallTime last_contact_at{};
+  for (const ControllerStatus& controller : node_.list_controllers())
+    last_contact_at = std::max(last_contact_at, controller.last_seen_at);
+  return directory_.detect_unanchored_restore(last_contact_at);
+}
+
+bool RestoreHandler::lacks_marked_command() const {
+  bool is_lacking = false;
+  try_store_access([&] { is_lacking = !store_.contains_command_mark(command_mark_.get_mark()); });
+  return is_lacking;
+}
+
+bool RestoreHandler::is_replacement_committed() const {
+  return !commands_.has_unstored_close() && store_.has_cursor_range() &&
+         !node_.has_storage_failure() &&
+         (store_.has_written_controllers() || node_.list_controllers().empty());
+}
+
+void RestoreHandler::run_timers() {
+  if (is_replacement_pending_ && is_replacement_committed()) {
+    // After a failure, the next start handles the restore again.
+    if (directory_.is_new_copy()) std::ignore = directory_.mark_restore_handled();
+    clear_database_replacement(directory_);
+    is_replacement_pending_ = false;
+  }
+  save_command_mark();
+}
+
+void RestoreHandler::save_command_mark() {
+  if (!is_replacement_pending_ && store_.take_command_change())
+    try_store_access([this] { command_mark_.save_mark(store_.query_command_mark()); });
+}
+
+Json RestoreHandler::confirm_restore(const Request& request) {
+  request.reject_unknown_fields();
+  const RevocationLog& revocations = node_.get_revocation_log();
+  if (revocations.has_lost_orders())
+    throw RequestFailure("orders_missing", client::kMissingOrdersNotice);
+  // An ordinary start has nothing to record, so a full disk does not prevent its confirmation.
+  if (directory_.is_restored()) {
+    if (const Result<> result = directory_.mark_current(); !result)
+      throw RequestFailure(kStorageFailure, result.error().message);
+  }
+  node_.get_quarantine().end_quarantine();
+  return {{"epoch", revocations.get_state().epoch}};
+}
+
+}  // namespace fieldmesh::daemon
