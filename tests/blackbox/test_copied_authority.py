@@ -23,7 +23,7 @@ def test_copy_shows_its_date_and_its_order_is_reported_as_changing_nothing(
     run_fieldmesh("provision", "roster.csv", "--authority=own")
     shutil.copytree("own", "elsewhere/copy", copy_function=shutil.copy)  # With new file times.
     copy_date = get_date("own")
-    replacement = run_fieldmesh("replace", "Orchard", "--with=20", "--yes", "--authority=own").stdout
+    replacement = run_fieldmesh("replace", "Orchard", "--with=20", "-y", "--authority=own").stdout
     assert get_date("own") > copy_date
 
     result = run_fieldmesh("revoke", "Orchard", "--yes", "--authority=elsewhere/copy")

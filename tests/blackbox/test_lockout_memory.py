@@ -94,7 +94,8 @@ def test_answer_is_unknown_once_a_pump_has_reported_more_devices_than_are_stored
     station.mesh.stop_node(PUMP)
     station.execute_sql(
         "station.db",
-        """WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 320000)
+        """WITH RECURSIVE series(n) AS
+             (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 320000)
            INSERT INTO heard_devices SELECT n + 1000, 9 FROM series""",
     )
     station.mesh.start_nodes(PUMP)

@@ -162,7 +162,7 @@ def test_plain_copy_beside_a_newer_file_is_refused(local_mesh, station, tmp_path
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
 def test_log_of_a_diverged_copy_is_refused(station, tmp_path, stop_signal):
-    """Two histories draw the same generation once in 2,048 times, so one of two may go unnoticed."""
+    """Two histories draw the same generation once in 2,048 times, so it tries twice."""
 
     def run_from_common_copy(last_signal):
         for path in (tmp_path / "common").iterdir():

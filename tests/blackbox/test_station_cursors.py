@@ -126,7 +126,7 @@ def test_inbox_converts_more_ranges_than_one_reply_holds(station, run_on_node):
     station.insert_old_readings(count)
     station.execute_sql(
         "station.db",
-        "INSERT INTO cursor_ranges SELECT cursor - 1, 100000000000000 + cursor * 1000, 0 FROM inbox",
+        "INSERT INTO cursor_ranges SELECT cursor - 1, 1e14 + cursor * 1000, 0 FROM inbox",
     )
     expected = [row[0] for row in parse_csv(station.run_command("export").stdout)]
     lines = run_on_node(PUMP, "inbox", "--after", expected[-3]).stdout.splitlines()
