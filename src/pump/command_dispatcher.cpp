@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "pump/request_id.h"
+
 namespace fieldmesh {
 namespace {
 
@@ -115,13 +117,15 @@ bool CommandDispatcher::resolve_condition(NodeId destination, ValveCommand& comm
 RequestTag CommandDispatcher::make_request_tag(ValveAction action,
                                                std::string_view request_id) const {
   if (request_id.empty()) return {};
-  // Neither an open's id nor one that another pump has used must stop a close.
-  const Digest hash = action == ValveAction::kOpen
-                          ? context_.crypto.compute_hash(
-                                {to_bytes("fieldmesh/1/request-tag"), to_bytes(request_id)})
-                          : context_.crypto.compute_hash(
-                                {to_bytes("fieldmesh/1/close-tag"),
-                                 encode_node_id(context_.identity.get_id()), to_bytes(request_id)});
+  // An open's id must not stop a close.
+  const Digest hash =
+      action == ValveAction::kOpen
+          ? context_.crypto.compute_hash(
+                {to_bytes("fieldmesh/1/request-tag"), to_bytes(request_id)})
+          : context_.crypto.compute_hash(
+                {to_bytes("fieldmesh/1/close-tag"),
+                 encode_node_id(get_request_scope(request_id, context_.identity.get_id())),
+                 to_bytes(request_id)});
   return RequestTag{Reader(hash).read_u64()};
 }
 

@@ -3,6 +3,8 @@
 #include <tuple>
 #include <utility>
 
+#include "pump/request_id.h"
+
 namespace fieldmesh {
 namespace {
 
@@ -199,9 +201,10 @@ Segment CommandSender::seal_command(const SessionKeys& keys, const Command& comm
 }
 
 Segment CommandSender::seal_message_tag(const SessionKeys& keys, const Command& command) const {
-  // An id that another pump has used, or that is reused for another payload, drops no message.
+  // An id that is reused for another payload drops no message.
   const Digest hash = context_.crypto.compute_hash(
-      {to_bytes("fieldmesh/1/message-tag"), encode_node_id(context_.identity.get_id()),
+      {to_bytes("fieldmesh/1/message-tag"),
+       encode_node_id(get_request_scope(command.request_id, context_.identity.get_id())),
        encode_integer<1>(command.payload.size()), command.payload, to_bytes(command.request_id)});
   const DownHeader header{SegmentType::kDownMessageTag, truncate_sequence(command.id.sequence),
                           context_.get_timestamp()};

@@ -65,7 +65,10 @@ void ValveSession::handle_contact() {
   auto& opening = record_->valve.opening;
   const WallTime now = context_.wall_clock.get_wall_time();
   for (const ValveReport& report : writes_.take_valve_reports(controller_)) {
-    if (sender_.handle_applied_report(report.command_id)) record_doubt();
+    if (sender_.handle_applied_report(report.command_id)) {
+      record_doubt();
+      status_counter_ = record_->highest_counter;  // An earlier status may predate the command.
+    }
     if (!is_end_of_opening(report.outcome) || !opening || opening->command_id != report.command_id)
       continue;
     opening.reset();
@@ -96,6 +99,7 @@ void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counte
   }
   sender_.handle_status(status, *asked_at);
   observe_valve(status, state);
+  next_query_at_ = std::max(next_query_at_, now + kMinQueryInterval);
 }
 
 void ValveSession::handle_closed_version(ValveVersion version, std::uint16_t counter,
@@ -127,7 +131,6 @@ void ValveSession::observe_valve(const ValveStatus& status, const StateDigest& s
   if (!sender_.has_request()) try_store_access([&] { is_compared = compare_commands(status); });
   is_query_needed_ = !is_compared || record_->is_valve_in_doubt || sender_.get_queued_count() > 0;
   if (!is_query_needed_) query_count_ = 0;
-  next_query_at_ = std::max(next_query_at_, context_.clock.get_time() + kMinQueryInterval);
 }
 
 bool ValveSession::compare_commands(const ValveStatus& status) {

@@ -1,4 +1,4 @@
-#include "transport/testbed.h"
+#include "transport/valve_fixture.h"
 
 namespace fieldmesh::test {
 namespace {
@@ -60,6 +60,25 @@ TEST_F(CommandBatchTest, CloseSupersedesAnOpenOfTheSameBatch) {
   run_for(10s);
   EXPECT_EQ(controller.valve_open_count, 0U);
   EXPECT_EQ(pump.transport->get_queued_count(), 0U);
+}
+
+TEST_F(ValveTest, ClosesForDeadControllersLeaveRoomForAnOpen) {
+  for (std::uint32_t index = 0; index < kMaxQueuedCommandCount; ++index)
+    ASSERT_TRUE(pump.transport->send_valve_command(NodeId{100 + index % 128}, kCloseCommand));
+  ASSERT_TRUE(pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}));
+  run_for(1s);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(ValveTest, FullQueueTakesTheFirstCloseOfAnUnheardController) {
+  for (std::size_t index = 0; index < kMaxQueuedCommandCount; ++index) {
+    const NodeId destination{static_cast<std::uint32_t>(100 + index / 1024)};
+    ASSERT_TRUE(pump.transport->send_message(destination, {}));
+  }
+  constexpr NodeId kUnheardId{99};
+  ASSERT_FALSE(pump.transport->send_message(kUnheardId, {}));
+  EXPECT_TRUE(pump.transport->send_valve_command(kUnheardId, kCloseCommand));
+  EXPECT_FALSE(pump.transport->send_valve_command(kUnheardId, kCloseCommand));
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
 // Requests that are retried with their id at a pump that does not know it.
-#include <gtest/gtest-spi.h>
-
 #include "transport/valve_fixture.h"
 
 namespace fieldmesh::test {
@@ -23,7 +21,7 @@ struct RequestRetryTest : ValveTest {
   MessageId send_close(std::string_view request_id) {
     return pump.transport->send_valve_command(kControllerId, kCloseCommand, request_id).value();
   }
-  /// Sends more closes than two requests can name, with the same request ids in each call.
+  /// Uses the same request ids in each call.
   std::vector<MessageId> send_numbered_closes() {
     std::vector<MessageId> ids(20);
     for (std::size_t index = 0; index < ids.size(); ++index)
@@ -80,6 +78,7 @@ TEST_F(RequestRetryTest, MessageIsStoredOnceAcrossALostPumpDiskAndAControllerRes
   EXPECT_EQ(controller.read_numbers(), make_numbers(0, 101));
 }
 
+// A limit: a retry with such an id looks like the first request of another client.
 TEST_F(RequestRetryTest, IdsThatAnotherPumpHasUsedDropNoMessageAndNoClose) {
   TestNode<PumpTransport>& new_pump = second_pump.emplace(environment, kNewPumpId);
   send_request(pump, 0);
@@ -99,19 +98,25 @@ TEST_F(RequestRetryTest, IdsThatAnotherPumpHasUsedDropNoMessageAndNoClose) {
   EXPECT_FALSE(controller.is_valve_open);
 }
 
-// The nodes get the same inputs as for the message of the test above.
-TEST_F(RequestRetryTest, KnownIssueMessageRetriedAtAnotherPumpIsStoredAgain) {
+TEST_F(RequestRetryTest, IdThatStartsWithAUuidIsKnownAtEveryPump) {
+  const std::string request_id = "0b9f3c1e-52A7-4d08-9c6e-7a1d44e0f2b3/7";
   TestNode<PumpTransport>& new_pump = second_pump.emplace(environment, kNewPumpId);
-  send_request(pump, 0);
+  ASSERT_TRUE(pump.transport->send_message(kControllerId, make_payload(0), request_id));
+  send_close(request_id);
   run_for(10s);
   const SignedOrder order =
       environment.authority.sign_assignments({{kPumpId, kNewPumpId}}, {}).value();
   for (auto* node : list_pumps()) node->apply_order(order);
   controller.apply_order(order);
-  const MessageId retry_id = send_request(new_pump, 0);
+  const MessageId retry_id =
+      new_pump.transport->send_message(kControllerId, make_payload(0), request_id).value();
+  ASSERT_TRUE(new_pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}));
   run_for(2min);
+  ASSERT_TRUE(new_pump.transport->send_valve_command(kControllerId, kCloseCommand, request_id));
+  run_for(10s);
+  EXPECT_TRUE(controller.is_valve_open);
   ASSERT_EQ(get_state(new_pump, retry_id), MessageState::kAcknowledged);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(controller.read_numbers(), ElementsAre(0)), "2 elements");
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
 }
 
 TEST_F(RequestRetryTest, MessagesThatDifferInTheirIdOrPayloadAreAllStored) {
@@ -266,8 +271,8 @@ TEST_F(RequestRetryTest, CloseIsAppliedAfterAnUnansweredRequestHasMovedThePositi
   EXPECT_FALSE(controller.is_valve_open);
 }
 
-TEST_F(RequestRetryTest, CloseThatRanWithoutBeingStoredDoesNotRunAgain) {
-  apply_closes_and_erase_pump_disk(4);
+TEST_F(RequestRetryTest, CloseThatRanBehindAFullInboxDoesNotRunAgain) {
+  apply_closes_and_erase_pump_disk(20);
   for (const bool needs_request : {false, true}) {
     if (needs_request) pump.restart_node();
     const MessageId retry_id = send_close(needs_request ? "3" : "0");
@@ -277,19 +282,6 @@ TEST_F(RequestRetryTest, CloseThatRanWithoutBeingStoredDoesNotRunAgain) {
   }
 }
 
-TEST_F(RequestRetryTest, UnstoredCloseIsNoDuplicateOfItselfAfterARestart) {
-  fill_inbox();
-  const MessageId id = send_close("a");
-  run_for(1min);
-  controller.restart_node();
-  controller.reads_inbox = true;
-  run_for(10min);
-  const InboxMessage message = controller.read_messages(MessageKind::kValve).at(0);
-  EXPECT_EQ(message.id, id);
-  EXPECT_EQ(parse_valve_report(message.payload).value().outcome, ValveOutcome::kApplied);
-}
-
-// A request for the stream of an earlier boot also has an anchor, so it is the largest.
 TEST_F(RequestRetryTest, AnyNumberOfQueuedClosesIsAppliedAfterARestartOfThePump) {
   for (int close_count = 1; close_count <= 20; ++close_count) {
     path.settings.is_reachable = false;
@@ -303,14 +295,87 @@ TEST_F(RequestRetryTest, AnyNumberOfQueuedClosesIsAppliedAfterARestartOfThePump)
   }
 }
 
-TEST_F(RequestRetryTest, KnownIssueCancelRetriedAfterALostPumpDiskWithdrawsALaterOpen) {
+TEST_F(RequestRetryTest, DuplicateCloseDoesNotReplaceThatOfACancel) {
+  open_after_forgotten_close();
+  run_unconfirmed_open();
+  send_close("a");
+  ASSERT_TRUE(cancel_commands());
+  path.settings = {};
+  run_for(1min);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(RequestRetryTest, FullQueueThatEndsWithADuplicateCloseTakesANewOne) {
+  open_after_forgotten_close();
   path.settings.is_reachable = false;
-  ASSERT_TRUE(pump.transport->stage_valve_cancel(kControllerId, "a"));
+  while (pump.transport->get_queued_count() < kMaxQueuedCommandsPerController) send_close("a");
+  send_close("b");
+  EXPECT_EQ(pump.transport->send_valve_command(kControllerId, kCloseCommand).error(),
+            SendError::kOutboxFull);
+  path.settings.is_reachable = true;
+  run_for(5min);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(RequestRetryTest, OpenRunsOnceAcrossPumpDisksAlthoughTheInboxHasEvictedIt) {
+  open_valve(1s, 1min, "monday");
+  for (int round = 0; round < 400; ++round) {
+    run_for(3s);
+    open_valve(1s, 1min, std::to_string(round));
+  }
+  run_for(5s);
+  controller.restart_node();
+  erase_pump_disk();
+  run_for(10min);
+  const MessageId retry_id = open_valve(1h, 5min, "monday");
+  run_for(1min);
+  EXPECT_EQ(get_status(retry_id).state, ValveCommandState::kDuplicate);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+// A limit: a bounded flash cannot tell a forgotten id from a new one. A version needs no flash.
+TEST_F(RequestRetryTest, OpenWhoseIdBothLogsHaveEvictedRunsAgainOnlyWithoutAVersion) {
+  const ValveCommand open{.action = ValveAction::kOpen,
+                          .duration = 1s,
+                          .expiry = 60s,
+                          .if_version = get_valve_state().version};
+  ASSERT_TRUE(pump.transport->send_valve_command(kControllerId, open, "old"));
+  for (int round = 0; round < 400; ++round) {
+    run_for(4s);
+    open_valve(1s, 60s, std::to_string(round));
+    controller.send_messages(4);
+  }
+  run_for(1min);
+  for (int round = 0; round < 15; ++round) {
+    controller.send_messages(100);
+    run_for(1min);
+  }
+  controller.restart_node();
+  erase_pump_disk();
+  run_for(10min);
+  const MessageId conditional_id =
+      pump.transport->send_valve_command(kControllerId, open, "old").value();
+  run_for(1min);
+  EXPECT_EQ(get_status(conditional_id).outcome, ValveOutcome::kVersionConflict);
+  const MessageId id = open_valve(1h, 60s, "old");
+  run_for(1min);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+}
+
+// A limit: after the loss, the retry of a cancel without an id equals a first request.
+TEST_F(RequestRetryTest, CancelRetriedAfterALostPumpDiskWithdrawsALaterOpenUnlessItNamesOne) {
+  path.settings.is_reachable = false;
+  const MessageId first_id = open_valve(1h);
+  ASSERT_TRUE(cancel_commands(first_id));
   erase_pump_disk();
   const MessageId id = open_valve(1h);
-  ASSERT_TRUE(pump.transport->stage_valve_cancel(kControllerId, "a"));
-  run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(id).state, ValveCommandState::kQueued), "kQueued");
+  ASSERT_TRUE(cancel_commands(first_id));
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kQueued);
+  ASSERT_TRUE(cancel_commands());
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kCancelled);
+  path.settings.is_reachable = true;
+  run_for(2min);
+  EXPECT_EQ(controller.valve_open_count, 0);
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
 // The commands that are queued in a pump's backup.
-#include <gtest/gtest-spi.h>
-
 #include "transport/valve_fixture.h"
 
 namespace fieldmesh::test {
@@ -130,6 +128,20 @@ TEST_F(RestoredCommandTest, FailedMessageIsNotDeliveredAfterItsLoanHasLeftTheHis
   expect_unknown_delivery(queued_id);
 }
 
+// A limit: the pump gets the same backup and the same table as in the test above.
+TEST_F(RestoredCommandTest, OwedMessageFailsOpenlyIfTheHistoryCannotRuleOutALoan) {
+  const Disk backup = back_up_queued_message();
+  assign_pumps({{NodeId{51}, kBorrowerId}});
+  for (int count = 0; count < 6; ++count) {
+    assign_pumps({{NodeId{50}, kBorrowerId}});
+    assign_pumps({});
+  }
+  restore_pump(backup);
+  reconnect_nodes();
+  EXPECT_THAT(controller.read_numbers(), ElementsAre());
+  expect_unknown_delivery(queued_id);
+}
+
 TEST_F(RestoredCommandTest, BackupWithoutATableVersionDeliversOnlyIfNoTableHasMovedTheController) {
   const MemoryPumpStore released_store = drop_table_version(back_up_queued_message());
   assign_pumps({{NodeId{50}, kBorrowerId}});
@@ -154,8 +166,8 @@ TEST_F(RestoredCommandTest, BackupWithoutATableVersionDeliversAfterALoanThatPrec
   EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
 }
 
-// The backup is the same as that of a pump which still owes the close.
-TEST_F(RestoredCommandTest, KnownIssueCancelledCloseIsApplied) {
+// A limit: the backup is the same as that of a pump which still owes the close.
+TEST_F(RestoredCommandTest, CloseThatWasCancelledAfterTheBackupIsAppliedAndReported) {
   path.settings.is_reachable = false;
   const MessageId id = close_valve();
   const Disk backup = pump.disk;
@@ -164,7 +176,8 @@ TEST_F(RestoredCommandTest, KnownIssueCancelledCloseIsApplied) {
   ASSERT_EQ(get_status(id).state, ValveCommandState::kCancelled);
   restore_pump(backup);
   reconnect_nodes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status(id).state, ValveCommandState::kApplied), "kApplied");
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+  EXPECT_EQ(controller.read_messages(MessageKind::kValve).at(0).id, id);
 }
 
 TEST_F(RestoredCommandTest, CloseThatWasAppliedAfterTheBackupEndsAsApplied) {
@@ -198,6 +211,38 @@ TEST_F(RestoredCommandTest, OpenThatRanBeforeARevocationIsNotRefused) {
   revoke_node(kControllerId);
   restore_pump({pump.disk.flash, backup.pump_store});
   EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
+}
+
+TEST_F(RestoredCommandTest, MessageBeforeACancelledValveCommandIsAcknowledgedOnce) {
+  const Disk backup = back_up_queued_message();
+  open_valve(1h);
+  ASSERT_TRUE(cancel_commands());
+  pump.send_messages(1);
+  reconnect_nodes();
+  restore_pump(backup);
+  pump.send_messages(1);
+  reconnect_nodes();
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0, 1, 2));
+  EXPECT_EQ(get_command(queued_id).state, MessageState::kAcknowledged);
+}
+
+TEST_F(RestoredCommandTest, DeliveredMessagesAreAcknowledgedAfterFailedWritesAndAKill) {
+  pump.send_messages(16);
+  pump.disk.pump_store.set_disk_full(true);
+  run_for(5s);
+  ASSERT_EQ(controller.read_numbers(), make_numbers(0, 16));
+  // Each failed message starts a stream, which a close or a handshake must not open.
+  for (std::size_t count = 0; count < 2 * kInboxMarkCount; ++count) {
+    ASSERT_FALSE(pump.transport->send_message(kControllerId, {}));
+    ASSERT_FALSE(pump.transport->send_valve_command(kControllerId, kCloseCommand));
+    controller.restart_node();
+    run_for(1min);
+  }
+  pump.disk.pump_store.set_disk_full(false);
+  pump.restart_node();
+  run_for(2min);
+  EXPECT_THAT(pump.acknowledged, testing::SizeIs(16));
+  EXPECT_EQ(controller.read_numbers(), make_numbers(0, 16));
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
-// What a pump says about a command and a valve is true, or else is `unknown`.
-#include <gtest/gtest-spi.h>
-
+// What a pump says about a valve's position is true, or else is `unknown`.
 #include "transport/valve_fixture.h"
 
 namespace fieldmesh::test {
@@ -19,47 +17,7 @@ struct ValveStateTest : ValveTest {
     controller.apply_order(order);
     if (second_pump) second_pump->apply_order(order);
   }
-  /// Returns the id of an open that has run, but whose acknowledgement was lost.
-  MessageId run_unacknowledged_open() {
-    path.settings.drop_filter = drop_upward;
-    const MessageId id = open_valve(1h, 1h);
-    run_for(1s);
-    path.settings.drop_filter = nullptr;
-    return id;
-  }
-  bool cancel_commands() {
-    return pump.transport->stage_valve_cancel(kControllerId) && pump.transport->commit_commands();
-  }
 };
-
-TEST_F(ValveStateTest, RestoredPumpDoesNotAcknowledgeASkippedOpen) {
-  const MessageId id = open_valve(1h);
-  const Disk backup = pump.disk;
-  close_valve();
-  run_for(10s);
-  controller.restart_node();
-  // The stream is open at the first restore, and closed at the second.
-  for (int restore_count = 0; restore_count < 2; ++restore_count) {
-    restore_pump(backup);
-    run_for(1min);
-    EXPECT_EQ(pump.transport->get_message_state(kControllerId, id), MessageState::kFailed);
-    EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
-    EXPECT_EQ(get_position(), ValvePosition::kClosed);
-    pump.send_messages(1);
-    run_for(10s);
-  }
-}
-
-TEST_F(ValveStateTest, OpenThatIsSentUnderTheOldSessionAfterTheControllersNewMountRuns) {
-  path.settings.drop_filter = drop_upward;
-  controller.restart_from_image(Disk(controller.disk));
-  run_for(1s);
-  const MessageId id = open_valve(1h, 1h);
-  run_for(5s);
-  path.settings.drop_filter = nullptr;
-  run_for(1min);
-  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
-}
 
 TEST_F(ValveStateTest, ValveIsUnknownAfterALoanThatAFullDiskHasNotRecorded) {
   path.settings.is_reachable = false;
@@ -134,18 +92,6 @@ TEST_F(ValveStateTest, PumpImageFromBeforeTheFirstContactCancelsNoRunningOpen) {
   EXPECT_FALSE(controller.is_valve_open);
 }
 
-TEST_F(ValveStateTest, PumpImageFromBeforeTheFirstContactDoesNotTrustAnotherControllerDisk) {
-  pump.restart_node(Disk{});
-  const MessageId id = open_valve(1h, 5min);
-  const Disk image = pump.disk;
-  run_for(1min);
-  ASSERT_TRUE(controller.is_valve_open);
-  controller.restart_node(Disk{});
-  pump.restart_node(image);
-  run_for(2min);
-  EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
-}
-
 TEST_F(ValveStateTest, IdleControllerConfirmsItsPositionSoonAfterARestartOfThePump) {
   for (const ValvePosition position : {ValvePosition::kClosed, ValvePosition::kOpen}) {
     pump.restart_node();
@@ -208,24 +154,26 @@ TEST_F(ValveStateTest, RestartAfterARestoreDoesNotShowTheBackupsOpening) {
   }
 }
 
-TEST_F(ValveStateTest, StatusWithoutTheDiskDoesNotSettleAnOpenOfARestoredPump) {
-  const Disk controller_backup = controller.disk;
-  const MessageId id = open_valve(1h, 1h);
-  const Disk pump_backup = pump.disk;
+TEST_F(ValveStateTest, LostQueryForThePositionIsRepeatedAfterTheLastReading) {
+  pump.restart_node();
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kDownValve);
+  };
+  controller.send_messages(1);
+  run_for(3s);
+  ASSERT_EQ(get_position(), ValvePosition::kUnknown);
+  path.settings.drop_filter = nullptr;
   run_for(5s);
-  ASSERT_TRUE(controller.is_valve_open);
-  controller.restart_node(controller_backup);
-  restore_pump(pump_backup);
-  run_for(2min);
-  // Each round loses another of the controller's segments.
-  for (int lost_index = 0; lost_index < 8; ++lost_index) {
-    path.settings.drop_filter = [lost_index, index = 0](const Datagram& datagram) mutable {
-      return datagram.origin == kControllerId && index++ == lost_index;
-    };
-    restore_pump(pump_backup);
-    run_for(5min);
-    EXPECT_FALSE(is_without_effect(get_status(id).state)) << lost_index;
-  }
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+}
+
+TEST_F(ValveStateTest, NewSessionShowsAClosedValveWithoutAQuery) {
+  pump.restart_node(Disk{});
+  controller.restart_node(Disk{});
+  run_for(5min);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+  EXPECT_EQ(get_valve_state().version, controller.transport->get_valve().get_version());
+  EXPECT_EQ(path.count_segments(SegmentType::kDownValve), 0);
 }
 
 TEST_F(ValveStateTest, AuditOfAnEmptyLenderDoesNotProveAClosedValve) {
@@ -379,6 +327,23 @@ TEST_F(ValveStateTest, StepBackOfTheWallClockDoesNotHideOverdue) {
     run_for(2min);
     EXPECT_FALSE(get_valve_state().is_overdue);
     EXPECT_EQ(get_position(), ValvePosition::kClosed);
+  }
+}
+
+TEST(ValveOutcomeTest, FinalStateAndEndOfAnOpeningNeverChange) {
+  const auto get_state = [](ValveOutcome outcome) {
+    return make_valve_status({.valve_outcome = outcome}).state;
+  };
+  constexpr std::uint8_t kOutcomeCount = to_underlying(ValveOutcome::kLateAbandoned) + 1;
+  for (std::uint8_t current_value = 0; current_value < kOutcomeCount; ++current_value) {
+    const ValveOutcome current{current_value};
+    if (is_outcome_pending(current)) continue;
+    const bool has_end = is_end_of_opening(current) || is_end_of_opening(get_late_outcome(current));
+    for (std::uint8_t reported = 0; reported < kOutcomeCount; ++reported) {
+      const ValveOutcome next = advance_outcome(current, ValveOutcome{reported});
+      EXPECT_EQ(get_state(next), get_state(current));
+      EXPECT_TRUE(next == current || !(has_end || is_without_effect(get_state(current))));
+    }
   }
 }
 

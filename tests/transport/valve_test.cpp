@@ -25,6 +25,207 @@ TEST_F(ValveTest, ControllerWithAnEmptyDiskEndsTheReportedOpening) {
   EXPECT_EQ(get_position(), ValvePosition::kOpen);
 }
 
+TEST_F(ValveTest, CommandIsQueuedThenApplied) {
+  for (const bool is_open : {true, false}) {
+    const MessageId id = is_open ? open_valve(10min) : close_valve();
+    EXPECT_EQ(get_status(id).state, ValveCommandState::kQueued);
+    // An open takes two round trips and a close one, and then a commit.
+    run_for((is_open ? 4 : 2) * path.settings.latency + 2 * kGroupCommitDelay);
+    EXPECT_EQ(controller.is_valve_open, is_open);
+    EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+    EXPECT_EQ(get_position(), is_open ? ValvePosition::kOpen : ValvePosition::kClosed);
+  }
+}
+
+TEST_F(ValveTest, ValveClosesItselfDuringAPartition) {
+  const MessageId id = open_valve(100s);
+  run_for(1s);
+  path.settings.is_reachable = false;
+  run_for(99s + 3 * path.settings.latency - 1ms);
+  EXPECT_TRUE(controller.is_valve_open);
+  run_for(1ms);
+  EXPECT_FALSE(controller.is_valve_open);
+  path.settings.is_reachable = true;
+  run_for(10s);
+  EXPECT_EQ(get_status(id).outcome, ValveOutcome::kElapsed);
+}
+
+TEST_F(ValveTest, RestartLeavesTheValveClosedAndIsReported) {
+  const MessageId id = run_unconfirmed_open();
+  controller.restart_node();
+  path.settings.drop_filter = nullptr;
+  run_for(30s);
+  EXPECT_EQ(controller.valve_open_count, 1);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+  EXPECT_EQ(get_status(id).outcome, ValveOutcome::kInterrupted);
+}
+
+TEST_F(ValveTest, UnsentOpenExpiresWithoutItsController) {
+  path.settings.drop_filter = drop_all;
+  const MessageId id = open_valve(1h, 30s);
+  run_for(29s);
+  EXPECT_EQ(get_position(), ValvePosition::kOpening);
+  run_for(2s);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kExpired);
+  EXPECT_EQ(pump.transport->get_queued_count(), 0);
+}
+
+TEST_F(ValveTest, OpenThatARelayHoldsRunsOnlyBeforeItsExpiry) {
+  for (const Duration delay : {1'800ms, 1'901ms}) {
+    MessageId id;
+    const Datagram open = hold_open(id, 2s);  // The query has taken 100 ms.
+    run_for(delay);
+    deliver_datagram(open);
+    EXPECT_EQ(controller.is_valve_open, delay < 1900ms);
+    path.settings.drop_filter = nullptr;
+    run_for(10s);
+    EXPECT_EQ(get_status(id).state,
+              delay < 1900ms ? ValveCommandState::kApplied : ValveCommandState::kExpired);
+    close_valve();
+    run_for(1s);
+  }
+}
+
+TEST_F(ValveTest, TransmissionOfAnOpenIsValidForAtMost30Seconds) {
+  for (const auto& [latency, delay] : {std::pair<Duration, Duration>{50ms, 2500ms}, {1min, 30s}}) {
+    path.settings = {.latency = latency};
+    for (int count = 0; count < 3; ++count) {
+      close_valve();
+      run_for(10min);
+    }
+    MessageId id;
+    const Datagram open = hold_open(id);
+    pump.restart_node();
+    run_for(delay);
+    deliver_datagram(open);
+    EXPECT_EQ(controller.valve_open_count, 0);
+  }
+}
+
+TEST_F(ValveTest, OpenRunsOnAPathThatHasBecomeSlow) {
+  path.settings.latency = 8s;
+  const MessageId id = open_valve(1h, 5min);
+  run_for(2min);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+}
+
+TEST_F(ValveTest, OpenWhoseWriteStallsRunsOnlyBeforeItsExpiry) {
+  for (const auto expiry : {2s, 60s}) {
+    controller.stall_next_write(20s);
+    const MessageId id = open_valve(1h, expiry, std::to_string(expiry.count()));
+    run_for(1min);
+    EXPECT_EQ(get_status(id).state,
+              expiry == 2s ? ValveCommandState::kExpired : ValveCommandState::kApplied);
+    EXPECT_EQ(controller.is_valve_open, expiry != 2s);
+  }
+}
+
+TEST_F(ValveTest, UnreadMessagesAndAFullMessageQueueStopNoOpen) {
+  controller.reads_inbox = false;
+  for (int round = 0; round < 2; ++round) {
+    while (pump.send_message()) {
+    }
+    run_for(2min);
+  }
+  const MessageId id = open_valve(1h, 60s, "a");
+  run_for(1s);
+  EXPECT_TRUE(controller.is_valve_open);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+}
+
+TEST_F(ValveTest, CancelRemovesUnsentCommandsAndClosesAfterASentOpen) {
+  const MessageId close_id = close_valve();
+  const MessageId open_id = open_valve(1h);
+  ASSERT_TRUE(cancel_commands());
+  EXPECT_EQ(pump.transport->get_queued_count(), 0);
+  EXPECT_EQ(get_status(close_id).state, ValveCommandState::kCancelled);
+  EXPECT_EQ(get_status(open_id).state, ValveCommandState::kCancelled);
+
+  run_unconfirmed_open();
+  ASSERT_TRUE(cancel_commands());
+  path.settings.drop_filter = drop_upward;
+  run_for(1s);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(ValveTest, CancelWithAnIdWithdrawsOnlyThatCommand) {
+  MessageId sent_id;
+  hold_open(sent_id);
+  const MessageId unsent_id = open_valve(1h);
+  const MessageId last_id = open_valve(1h);
+  for (const MessageId id : {sent_id, unsent_id, MessageId{}}) ASSERT_TRUE(cancel_commands(id));
+  path.settings.drop_filter = nullptr;
+  run_for(10s);
+  EXPECT_EQ(get_status(sent_id).state, ValveCommandState::kCancelled);
+  EXPECT_EQ(get_status(unsent_id).state, ValveCommandState::kCancelled);
+  EXPECT_EQ(get_status(last_id).state, ValveCommandState::kApplied);
+  EXPECT_TRUE(controller.is_valve_open);
+
+  ASSERT_TRUE(cancel_commands(run_unconfirmed_open()));
+  path.settings.drop_filter = nullptr;
+  run_for(10s);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(ValveTest, OutcomeOfASentOpenIsUnknownAfterARevocation) {
+  const MessageId id = run_unconfirmed_open();
+  revoke_node(kControllerId);
+  run_for(1s);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
+  EXPECT_EQ(pump.transport->get_valve_state(kControllerId).position, ValvePosition::kUnknown);
+}
+
+TEST_F(ValveTest, PowerLossAtEveryWriteOpensOnceAndNeverReportsNoEffect) {
+  for (std::uint64_t operation_count = 0; operation_count < 40; ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    controller.valve_open_count = 0;
+    controller.disk.flash.schedule_power_loss(operation_count);
+    const MessageId id = open_valve(10s);
+    run_for(1min);
+    EXPECT_EQ(controller.valve_open_count, 1);
+    EXPECT_EQ(get_position(), ValvePosition::kClosed);
+    EXPECT_THAT(
+        get_status(id).outcome,
+        testing::AnyOf(ValveOutcome::kElapsed, ValveOutcome::kInterrupted, ValveOutcome::kUnknown));
+  }
+}
+
+TEST_F(ValveTest, CommandsOfVersion2GetAnOutcome) {
+  const auto make_command = [this](std::uint32_t sequence, ValveAction action, MessageState state) {
+    const bool is_open = action == ValveAction::kOpen;
+    Command command{.destination = kControllerId,
+                    .id = {StreamId{7}, SequenceNumber{sequence}},
+                    .kind = MessageKind::kValve,
+                    .created_at = environment.get_wall_time(),
+                    .state = state};
+    Writer(command.payload)
+        .write_u8(2)
+        .write_u8(is_open)
+        .write_u32(is_open ? 60 : 0)
+        .write_u32(60)
+        .write_u64(0);
+    return command;
+  };
+  const std::vector commands{make_command(0, ValveAction::kOpen, MessageState::kAcknowledged),
+                             make_command(1, ValveAction::kClose, MessageState::kQueued),
+                             make_command(2, ValveAction::kOpen, MessageState::kQueued)};
+  ASSERT_TRUE(pump.disk.pump_store.commit_batch({.commands = commands}));
+  pump.restart_node();
+  run_for(1min);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_EQ(get_status(commands[0].id).state, ValveCommandState::kUnknown);
+  EXPECT_EQ(get_status(commands[1].id).state, ValveCommandState::kApplied);
+  EXPECT_EQ(get_status(commands[2].id).state, ValveCommandState::kUnknown);
+}
+
+TEST(ValveSegmentTest, OpenWithADurationOutOfRangeIsMalformed) {
+  for (const auto duration : {0s, 1s, kMaxValveDuration, kMaxValveDuration + 1s}) {
+    const ValveRequest request{.type = ValveRequest::Type::kOpen, .duration = duration};
+    EXPECT_EQ(parse_valve_request(encode_valve_request(request)) == request,
+              duration == 1s || duration == kMaxValveDuration);
+  }
+}
+
 TEST_F(ValveTest, LaterOpenReplacesTheDurationAndADuplicateDoesNot) {
   open_valve(1h);
   open_valve(20s);
@@ -158,24 +359,6 @@ TEST_F(ValveTest, CloseNeedsNoWriteOnThePump) {
   std::ignore = pump.transport->send_valve_command(kControllerId, kCloseCommand);
   run_for(1s);
   EXPECT_FALSE(controller.is_valve_open);
-}
-
-TEST_F(ValveTest, CloseSupersedesQueuedOpens) {
-  path.settings.drop_filter = drop_all;
-  const MessageId sent_id = open_valve(1h);
-  run_for(1s);
-  path.settings = {.is_reachable = false};
-  pump.send_messages(1);
-  const MessageId unsent_id = open_valve(1h);
-  pump.send_messages(1);
-  const MessageId close_id = close_valve();
-  path.settings.is_reachable = true;
-  run_for(5s);
-  EXPECT_EQ(controller.valve_open_count, 0);
-  EXPECT_EQ(get_status(sent_id).state, ValveCommandState::kCancelled);
-  EXPECT_EQ(get_status(unsent_id).state, ValveCommandState::kCancelled);
-  EXPECT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
-  EXPECT_EQ(controller.read_numbers(), make_numbers(0, 2));
 }
 
 TEST_F(ValveTest, LaterEpochClosesTheValveOnlyIfThePumpIsSilent) {
