@@ -18,7 +18,7 @@ ifndef PARALLEL_TARGETS
 endif
 .PHONY: build demo test lint test-sanitize test-heavy test-blackbox test-model firmware format clean \
         bench package fuzz test-fuzz build-fuzzer build-tests build-sanitize build-packages \
-        test-packages test-blackbox-sanitize build-profiled
+        test-packages test-blackbox-sanitize build-profiled build-firmware
 
 build: build-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=OFF
@@ -61,7 +61,7 @@ test-sanitize: build-sanitize
 test-heavy: build-tests
 	$(CTEST) --test-dir build/release --label-regex heavy
 
-test-blackbox: build-tests
+test-blackbox: build-tests build-firmware
 	FIELDMESH_BIN_DIR="$(CURDIR)/build/release/bin" $(PYTEST) tests/blackbox
 
 # No unit test reaches the command lines, the daemon's event loop or the station's servers.
@@ -81,10 +81,10 @@ fuzz: build-fuzzer
 test-model: test-packages
 	spec/check.sh
 
-firmware: test-packages
-	cmake -S tools/firmware -B build/firmware -G Ninja --toolchain cortex-m4.cmake
-	cmake --build build/firmware --parallel $(JOBS)
-	/usr/bin/python3 tools/firmware/report_size.py build/firmware
+# These tests run in virtual time. The image's tests with real daemons are black-box tests.
+firmware: build-firmware
+	/usr/bin/python3 tools/firmware/report_size.py build/firmware/bin/controller.elf
+	/usr/bin/python3 -m pytest --capture=no --quiet tests/firmware
 
 lint: test-packages
 	cmake --preset lint
@@ -103,6 +103,10 @@ build-sanitize: test-packages
 build-tests: test-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=ON
 	cmake --build build/release --parallel $(JOBS)
+
+build-firmware: test-packages
+	cmake -S tools/firmware -B build/firmware -G Ninja --toolchain cortex-m4.cmake
+	cmake --build build/firmware --parallel $(JOBS)
 
 build-fuzzer: test-packages
 	cmake --preset fuzz

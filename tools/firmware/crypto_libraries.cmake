@@ -16,6 +16,7 @@ set(sodium_sources
     crypto_scalarmult/curve25519/ref10/x25519_ref10.c
     crypto_scalarmult/curve25519/scalarmult_curve25519.c
     crypto_sign/crypto_sign.c
+    crypto_sign/ed25519/ref10/keypair.c
     crypto_sign/ed25519/ref10/open.c
     crypto_sign/ed25519/ref10/sign.c
     crypto_verify/sodium/verify.c

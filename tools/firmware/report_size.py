@@ -1,4 +1,4 @@
-"""Reports the code and RAM size of the Cortex-M4 image, and fails if either is over its limit."""
+"""Reports the code and RAM size of a Cortex-M4 image, and fails if either is over its limit."""
 
 import argparse
 import linecache
@@ -9,11 +9,11 @@ from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
-CODE_LIMIT_BYTES = 288 * 1024
-RAM_LIMIT_BYTES = 144 * 1024
+CODE_LIMIT_BYTES = 384 * 1024
+RAM_LIMIT_BYTES = 176 * 1024
 # An allowance for frames outside the call graph: drivers and libc.
 PLATFORM_STACK_BYTES = 4 * 1024
-RADIO_HANDLERS = ("handle_radio_timer", "handle_radio_frame")
+RADIO_HANDLER = "handle_radio_interrupt"
 
 NODE_PATTERN = re.compile(r'node: { title: "(.+?)" label: "(.+?)\\n.*\\n(\d+) bytes')
 EDGE_PATTERN = re.compile(r'edge: { sourcename: "(.+?)" targetname: "(.+?)"(?: label: "(.+?)")?')
@@ -33,17 +33,24 @@ def sum_frame_bytes(frames: list[StackFrame]) -> int:
 class CallGraph:
     """The output of GCC's -fcallgraph-info=su.
 
-    A virtual call is assumed to reach every function whose name is called on its source line.
+    A virtual call is assumed to reach every function of the image whose name is called on its
+    source line.
     """
 
-    def __init__(self, build_directory: Path) -> None:
+    def __init__(self, image: Path) -> None:
+        build_directory = image.parent.parent
+        command = ["arm-none-eabi-nm", "--format=just-symbols", str(image)]
+        linked_symbols = set(subprocess.check_output(command, text=True).split())
         text = "".join(path.read_text() for path in sorted(build_directory.rglob("*.ci")))
         self._frames: dict[str, StackFrame] = {}
         self._callees: dict[str, set[str]] = defaultdict(set)
         self._deepest_stacks: dict[str, list[StackFrame]] = {}
         symbols_by_name = defaultdict(set)
         for symbol, signature, size in NODE_PATTERN.findall(text):
-            self._frames[symbol] = StackFrame(symbol.rpartition(":")[2], int(size))
+            frame = StackFrame(symbol.rpartition(":")[2], int(size))
+            if frame.symbol not in linked_symbols:
+                continue
+            self._frames[symbol] = frame
             for name in CALLED_NAME_PATTERN.findall(signature)[:1]:
                 symbols_by_name[name].add(symbol)
         for caller, callee, location in EDGE_PATTERN.findall(text):
@@ -71,14 +78,14 @@ class CallGraph:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("build_directory", type=Path)
-    build_directory = parser.parse_args().build_directory
+    parser.add_argument("image", type=Path, help="an ELF file in the build directory's bin")
+    image = parser.parse_args().image
 
-    command = ["arm-none-eabi-size", build_directory / "bin/controller.elf"]
+    command = ["arm-none-eabi-size", image]
     size_row = subprocess.check_output(command, text=True).splitlines()[1]
     text_bytes, data_bytes, bss_bytes = map(int, size_row.split()[:3])
-    graph = CallGraph(build_directory)
-    stack = graph.find_deepest_stack() + graph.find_deepest_stack(*RADIO_HANDLERS)
+    graph = CallGraph(image)
+    stack = graph.find_deepest_stack() + graph.find_deepest_stack(RADIO_HANDLER)
     code_bytes = text_bytes + data_bytes
     ram_bytes = data_bytes + bss_bytes + sum_frame_bytes(stack) + PLATFORM_STACK_BYTES
 

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "crypto/library_crypto.h"
+
+namespace fieldmesh::firmware {
+
+/// LibraryCrypto without a heap or an operating system. An image has at most one instance.
+class FirmwareCrypto final : public LibraryCrypto {
+ public:
+  FirmwareCrypto();
+
+ private:
+  alignas(8) Bytes<512> context_buffer_{};  // One AES key schedule at a time.
+};
+
+}  // namespace fieldmesh::firmware

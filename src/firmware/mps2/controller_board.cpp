@@ -1,0 +1,98 @@
+// The controller on QEMU's mps2-an386. docs/porting.md describes how to run it.
+
+#include "firmware/controller.h"
+#include "firmware/mps2/devices.h"
+#include "firmware/mps2/startup.h"
+#include "firmware/serial_radio.h"
+#include "firmware/static_instance.h"
+
+namespace fieldmesh::mps2 {
+namespace {
+
+/// The start of the PSRAM: the data, then the identity's size in one byte, then the identity.
+constexpr std::uintptr_t kFlashAddress = 0x21000000;
+constexpr std::size_t kDataBytes = kFlashPageCount * kFlashPageBytes;
+
+MutableByteView get_flash_memory() {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  return {reinterpret_cast<std::uint8_t*>(kFlashAddress), kDataBytes + kFlashPageBytes};
+}
+
+std::optional<Identity> load_identity() {
+  Reader reader(get_flash_memory().subspan(kDataBytes));
+  return decode_identity(reader.read_view(reader.read_u8()));
+}
+
+/// Takes each datagram of the sensor port as a reading, and prints its events.
+class EmulatedBoard final : public firmware::Board {
+ public:
+  firmware::SerialPort& get_radio_port() { return radio_port_; }
+
+  Clock& get_clock() override { return clock_; }
+  Entropy& get_entropy() override { return entropy_; }
+  Flash& get_flash() override { return flash_; }
+
+  void sleep_until(Instant deadline) override {
+    while (!radio_port_.has_input() && !sensor_port_.has_input()) {
+      const Instant now = clock_.get_time();
+      if (now >= deadline) return;
+      sleep_for(std::min(deadline - now, HostSerialPort::kPollInterval));
+    }
+  }
+
+  std::optional<Payload> pop_reading() override {
+    while (const std::optional<ByteView> reading = sensor_link_.receive_datagram()) {
+      if (reading->size() <= Payload::capacity()) return Payload(*reading);
+      report_send_result(tl::unexpected(SendError::kPayloadTooLarge));
+    }
+    return std::nullopt;
+  }
+  void report_send_result(const tl::expected<MessageId, SendError>& result) override {
+    if (result) return print_line("reading_accepted", to_underlying(result->sequence));
+    print_line("reading_refused", to_underlying(result.error()));
+  }
+  std::optional<std::uint8_t> measure_battery_percent() override { return std::nullopt; }
+
+  void on_valve_changed(bool is_open) override { print_line("valve", is_open ? "open" : "closed"); }
+  void on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) override {
+    print_line("epoch_adopted", to_underlying(epoch), Reader(commitment).read_u32());
+  }
+  void on_revocation(NodeId id) override { print_line("revocation", to_underlying(id)); }
+  void on_route_changed(bool is_reachable) override {
+    print_line("route", is_reachable ? "up" : "down");
+  }
+  void on_packet_forwarded(NodeId origin, NodeId destination, NodeId /*next_hop*/) override {
+    print_line("packet_forwarded", to_underlying(origin), to_underlying(destination));
+  }
+  void on_key_wrapped(NodeId neighbor, const KeyCommitment& /*commitment*/) override {
+    print_line("key_wrapped", to_underlying(neighbor));
+  }
+  void on_frame_accepted(NodeId neighbor, Epoch /*epoch*/) override {
+    print_line("frame_accepted", to_underlying(neighbor));
+  }
+
+ private:
+  TimerClock clock_;
+  HostEntropy entropy_;
+  MappedFlash flash_{get_flash_memory().first(kDataBytes), clock_};
+  HostSerialPort radio_port_{"radio.tty"};
+  HostSerialPort sensor_port_{"sensor.tty"};
+  firmware::SerialLink sensor_link_{sensor_port_};
+};
+
+}  // namespace
+
+int run_program() {
+  const std::optional<Identity> identity = load_identity();
+  if (!identity || identity->is_pump()) {
+    print_line("error: the flash has no controller identity at offset", kDataBytes);
+    return 1;
+  }
+  const NodeId node_id = identity->get_id();
+  auto& board = firmware::create_static_instance<EmulatedBoard>();
+  auto& radio = firmware::create_static_instance<firmware::SerialRadio>(
+      board.get_radio_port(), node_id, board.get_clock(), board.get_entropy());
+  firmware::run_controller(board, radio, *identity, MeshSettings{});
+}
+
+}  // namespace fieldmesh::mps2
