@@ -84,6 +84,7 @@ test-model: test-packages
 # These tests run in virtual time. The image's tests with real daemons are black-box tests.
 firmware: build-firmware
 	/usr/bin/python3 tools/firmware/report_size.py build/firmware/bin/controller.elf
+	/usr/bin/python3 tools/firmware/report_size.py build/firmware/bin/coprocessor.elf
 	/usr/bin/python3 -m pytest --capture=no --quiet tests/firmware
 
 lint: test-packages

@@ -9,7 +9,6 @@
 #include "daemon/options.h"
 #include "daemon/pump_role.h"
 #include "host/identity_file.h"
-#include "radio/udp/endpoint.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -32,15 +31,14 @@ Result<> run_node(const DaemonOptions& options) {
 
   FIELDMESH_TRY_ASSIGN(const Identity identity, load_identity(options.identity_path));
   configure_logging(options.log_level, identity.get_id());
-  FIELDMESH_TRY_ASSIGN(const auto medium,
-                       add_context("--medium", radio::resolve_endpoint(options.medium_address)));
+  FIELDMESH_TRY_ASSIGN(const RadioFactory create_radio, prepare_radio(io_context, options));
   FIELDMESH_TRY_ASSIGN(DataDirectory directory,
                        DataDirectory::open_directory(options.data_directory, identity));
   // The files may be a fresh copy, and the stores sync only what they write themselves.
   if (const Result<> result = sync_files(options.data_directory); !result)
     spdlog::warn("{}", result.error().message);
   FIELDMESH_TRY_ASSIGN(FileFlash flash, FileFlash::open_image(directory.get_flash_path()));
-  NodeHost host(io_context, identity, directory, flash, medium);
+  NodeHost host(io_context, identity, directory, flash, create_radio);
   const auto create_role = [&](const RoleContext& context) {
     return identity.is_pump() ? create_pump_role(context, options.site_list_path)
                               : create_controller_role(context, options.is_solar);

@@ -28,13 +28,13 @@ std::vector<NodeId> read_order_ids(const RevocationLog& log, std::size_t order_i
 }  // namespace
 
 NodeHost::NodeHost(asio::io_context& io_context, const Identity& identity, DataDirectory& directory,
-                   FileFlash& flash, const asio::ip::udp::endpoint& medium)
+                   FileFlash& flash, const RadioFactory& create_radio)
     : identity_(identity),
       directory_(directory),
       flash_(flash),
       boot_id_{Reader(entropy_.generate_array<Bytes<8>>()).read_u64()},
       recorder_(boot_id_, identity.pump_id),
-      radio_(io_context, medium, identity.get_id(), clock_,
+      radio_(create_radio(identity.get_id(), clock_,
              {[this](const ReceivedFrame& frame) {
                 get_node().handle_frame(frame);
                 run_timers();
@@ -42,14 +42,14 @@ NodeHost::NodeHost(asio::io_context& io_context, const Identity& identity, DataD
               [this](const TransmitResult& result) {
                 get_node().handle_transmit_result(result);
                 run_timers();
-              }}),
+              }})),
       timer_(io_context),
       poll_timer_(io_context),
       retry_timer_(io_context) {}
 
 Result<> NodeHost::start_node(const MeshSettings& settings, const RoleFactory& create_role) {
   restate_revocations();
-  const Platform platform{clock_, entropy_, crypto_, flash_, radio_};
+  const Platform platform{clock_, entropy_, crypto_, flash_, *radio_};
   FIELDMESH_TRY_ASSIGN(role_, create_role({platform, identity_, settings, recorder_, directory_}));
   // A failing disk must not keep the node out of a key rotation, so run_timers() retries it.
   if (auto result = directory_.record_boot({boot_id_, get_node().get_status().last_inbox_cursor});

@@ -8,7 +8,7 @@
 #include "daemon/file_flash.h"
 #include "daemon/host_clock.h"
 #include "daemon/node_role.h"
-#include "radio/udp/udp_radio.h"
+#include "daemon/radio_factory.h"
 
 namespace fieldmesh::daemon {
 
@@ -18,7 +18,7 @@ class NodeHost {
   using ChangeHandler = std::function<void(const Changes&)>;
 
   NodeHost(asio::io_context& io_context, const Identity& identity, DataDirectory& directory,
-           FileFlash& flash, const asio::ip::udp::endpoint& medium);
+           FileFlash& flash, const RadioFactory& create_radio);
 
   /// Must succeed before any other method is used.
   [[nodiscard]] Result<> start_node(const MeshSettings& settings, const RoleFactory& create_role);
@@ -58,7 +58,7 @@ class NodeHost {
   SystemEntropy entropy_;
   client::BootId boot_id_;
   EventRecorder recorder_;
-  radio::UdpRadio radio_;
+  std::unique_ptr<radio::HostRadio> radio_;
   std::unique_ptr<NodeRole> role_;
   asio::steady_timer timer_;
   Instant timer_deadline_ = kNever;

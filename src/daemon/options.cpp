@@ -30,6 +30,29 @@ void add_mesh_options(CLI::App& app, MeshSettings& settings) {
       ->default_str(settings.power_mode == PowerMode::kLow ? "low" : "always_on");
 }
 
+void add_radio_options(CLI::App& app, DaemonOptions& options) {
+  const auto set_device = [&options](const std::string& text) {
+    constexpr std::string_view kPrefix = "serial:";
+    if (!text.starts_with(kPrefix) || text == kPrefix) {
+      throw CLI::ValidationError(
+          "--radio", fmt::format("expected serial:DEVICE, such as serial:/dev/ttyACM0, but got "
+                                 "\"{}\"",
+                                 text));
+    }
+    options.serial_device = text.substr(kPrefix.size());
+  };
+  CLI::Option* const medium =
+      app.add_option("--medium", options.medium_address, "UDP address of `fieldmesh medium`")
+          ->type_name("HOST:PORT");
+  CLI::Option* const radio =
+      app.add_option_function<std::string>("--radio", set_device, "Radio co-processor")
+          ->type_name("serial:DEVICE")
+          ->excludes(medium);
+  app.callback([medium, radio] {
+    if (medium->empty() && radio->empty()) throw CLI::RequiredError("--medium or --radio");
+  });
+}
+
 }  // namespace
 
 tl::expected<DaemonOptions, int> parse_options(int argument_count, char** arguments) {
@@ -45,9 +68,7 @@ tl::expected<DaemonOptions, int> parse_options(int argument_count, char** argume
   app.add_option("--data-directory", options.data_directory, "Durable state; created if missing")
       ->type_name("DIR")
       ->required();
-  app.add_option("--medium", options.medium_address, "UDP address of `fieldmesh medium`")
-      ->type_name("HOST:PORT")
-      ->required();
+  add_radio_options(app, options);
   app.add_option("--socket", options.socket_path, "Local socket (default: DIR/node.sock)")
       ->type_name("PATH");
   app.add_option("--sites", options.site_list_path,

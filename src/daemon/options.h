@@ -13,7 +13,9 @@ struct DaemonOptions {
   std::filesystem::path data_directory;
   std::filesystem::path socket_path;
   std::filesystem::path site_list_path;
+  /// Exactly one of these two is not empty.
   std::string medium_address;
+  std::filesystem::path serial_device;
   MeshSettings settings;
   bool is_solar = false;
   std::string log_level = "info";

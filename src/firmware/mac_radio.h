@@ -22,6 +22,8 @@ class MacRadio final : public BufferedRadio, public Radio, private mac::MacListe
   void start_transmit(const TransmitRequest& request) override;
   void cancel_transmit() override;
 
+  FrameQueue& get_frames() { return frames_; }
+
   Radio& get_radio() override { return *this; }
   Instant run_timers() override { return kNever; }
   std::optional<TransmitResult> pop_result() override;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "firmware/random_id.h"
+
 namespace fieldmesh::firmware {
 
 SerialRadio::SerialRadio(SerialPort& port, NodeId node_id, Clock& clock, Entropy& entropy)
@@ -26,7 +28,7 @@ std::optional<TransmitResult> SerialRadio::pop_result() {
 }
 
 std::uint64_t SerialRadio::generate_session_id() {
-  return Reader(entropy_.generate_array<Bytes<8>>()).read_u64() | 1U;
+  return generate_random_id(entropy_);
 }
 
 }  // namespace fieldmesh::firmware

@@ -1,12 +1,14 @@
 """Pseudo-terminals that carry the framing of docs/serial-radio.md, implemented from that page."""
 
 import os
+import random
 import select
 import socket
 import termios
 import threading
 import tty
 import zlib
+from abc import ABC, abstractmethod
 from contextlib import suppress
 from pathlib import Path
 
@@ -53,36 +55,89 @@ class Terminal:
         os.close(self.device_descriptor)
 
 
-class MediumAdapter:
-    """Makes the medium look like a radio co-processor on the terminal at `path`."""
+class SerialLine(ABC):
+    """Connects the terminal at `path` with `peer`, and corrupts `noise_fraction` of its writes."""
 
-    def __init__(self, path: Path, medium_address: str) -> None:
+    def __init__(self, path: Path, peer: Terminal | socket.socket, noise_fraction: float) -> None:
         self.terminal = Terminal(path)
-        host, port = medium_address.split(":")
-        self.medium = socket.socket(type=socket.SOCK_DGRAM)
-        self.medium.connect((host, int(port)))
+        self.peer = peer
+        self.noise_fraction = noise_fraction
+        self.random = random.Random(1)
+        self.corruption_count = 0
         self.is_closed = threading.Event()
-        self.thread = threading.Thread(target=self.relay_datagrams)
+        self.thread = threading.Thread(target=self.run_line)
         self.thread.start()
 
     def close(self) -> None:
+        """Unplugs the device. It may be called again."""
         if self.is_closed.is_set():
             return
         self.is_closed.set()
         self.thread.join()
-        self.medium.close()
         self.terminal.close()
 
-    def relay_datagrams(self) -> None:
-        incomplete_packet = b""
+    def add_noise(self, data: bytes) -> bytes:
+        """Flips a bit, drops bytes or inserts bytes."""
+        if not data or self.random.random() >= self.noise_fraction:
+            return data
+        self.corruption_count += 1
+        index = self.random.randrange(len(data))
+        replacement, replaced_count = self.random.choice(
+            [
+                (bytes([data[index] ^ 1 << self.random.randrange(8)]), 1),
+                (b"", self.random.randint(1, 20)),
+                (self.random.randbytes(self.random.choice([1, 20, 3000])), 0),
+            ]
+        )
+        return data[:index] + replacement + data[index + replaced_count:]
+
+    def run_line(self) -> None:
         while not self.is_closed.is_set():
-            readable, _, _ = select.select([self.terminal, self.medium], [], [], 0.05)
-            # The socket reports that the medium's port is closed.
+            readable, _, _ = select.select([self.terminal, self.peer], [], [], 0.05)
+            # A socket reports that the medium's port is closed.
             with suppress(ConnectionRefusedError):
-                if self.medium in readable:
-                    self.terminal.write_bytes(encode_packet(self.medium.recv(4096)))
+                if self.peer in readable:
+                    self.terminal.write_bytes(self.add_noise(self.read_from_peer()))
                 if self.terminal in readable:
-                    received = incomplete_packet + self.terminal.read_bytes()
-                    *packets, incomplete_packet = received.split(b"\xc0")
-                    for datagram in filter(None, map(decode_packet, packets)):
-                        self.medium.send(datagram)
+                    self.write_to_peer(self.add_noise(self.terminal.read_bytes()))
+
+    @abstractmethod
+    def read_from_peer(self) -> bytes:
+        """Returns the next bytes for the terminal."""
+
+    @abstractmethod
+    def write_to_peer(self, data: bytes) -> None:
+        """Takes the next bytes from the terminal."""
+
+
+class SerialCable(SerialLine):
+    """Connects the terminal at `path` with another terminal."""
+
+    def read_from_peer(self) -> bytes:
+        return self.peer.read_bytes()
+
+    def write_to_peer(self, data: bytes) -> None:
+        self.peer.write_bytes(data)
+
+
+class MediumAdapter(SerialLine):
+    """Makes the medium look like a radio co-processor on the terminal at `path`."""
+
+    def __init__(self, path: Path, medium_address: str, noise_fraction: float = 0) -> None:
+        host, port = medium_address.split(":")
+        medium = socket.socket(type=socket.SOCK_DGRAM)
+        medium.connect((host, int(port)))
+        self.incomplete_packet = b""
+        super().__init__(path, medium, noise_fraction)
+
+    def close(self) -> None:
+        super().close()
+        self.peer.close()
+
+    def read_from_peer(self) -> bytes:
+        return encode_packet(self.peer.recv(4096))
+
+    def write_to_peer(self, data: bytes) -> None:
+        *packets, self.incomplete_packet = (self.incomplete_packet + data).split(b"\xc0")
+        for datagram in filter(None, map(decode_packet, packets)):
+            self.peer.send(datagram)

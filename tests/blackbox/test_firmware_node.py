@@ -113,21 +113,23 @@ def test_image_keeps_its_key_and_readings_through_power_cuts(local_mesh, board, 
     # Each cut comes while the board is still writing readings to its flash.
     sent_readings, accepted_readings = [], []
     for boot_index in range(3):
-        readings = [f"{boot_index} {index:02}".encode() * 10 for index in range(40)]
+        readings = [f"{boot_index}-{index:02}".encode().ljust(40) for index in range(40)]
+        earlier_count = len(board.read_events("reading_accepted"))
         for reading in readings:
             board.take_reading(reading)
-        board.wait_for_event("reading_accepted", count=3)
+        board.wait_for_event("reading_accepted", count=earlier_count + 3)
         board.cut_power()
         sent_readings += readings
-        accepted_readings += readings[: len(board.read_events("reading_accepted"))]
+        accepted_readings += readings[: len(board.read_events("reading_accepted")) - earlier_count]
         board.power_on()
         assert board.wait_for_event("epoch_adopted") == adoption
 
     board.take_reading(b"last")
     local_mesh.start_nodes(PUMP, LEAF)
     _, *stored_readings, _ = wait_for_reading(local_mesh, b"last")
-    # A cut can follow a write and precede its report.
-    assert set(accepted_readings) <= set(stored_readings) <= set(sent_readings)
+    assert set(accepted_readings) - set(stored_readings) == set()
+    # A cut can follow a write and precede its report, so further readings may arrive.
+    assert set(stored_readings) - set(sent_readings) == set()
     assert stored_readings == sorted(set(stored_readings))
     exchange_messages(local_mesh)
     pump = local_mesh.connect_client(PUMP)

@@ -9,6 +9,8 @@ function(add_test_image name)
 endfunction()
 
 add_test_image(medium_access_test scripted_radio.cpp)
+add_test_image(coprocessor_test scripted_radio.cpp)
+add_test_image(coprocessor_pair scripted_radio.cpp)
 
 # The measured controllers need a pump, which uses exceptions.
 file(GLOB pump_sources CONFIGURE_DEPENDS ${source_root}/pump/*.cpp)

@@ -113,7 +113,8 @@ class ScriptedRadio final : public firmware::RadioDriver {
   std::uint8_t sent_channel_ = 0;
   std::uint32_t send_tick_count_ = 0;
   std::uint32_t lock_tick_count_ = 0;
-  std::uint64_t random_counter_ = 0;
+  /// Radios with different errors draw different numbers.
+  std::uint64_t random_counter_ = std::uint64_t(errors_.reception.count()) << 32U;
   InterruptTimes interrupt_times_;
 };
 

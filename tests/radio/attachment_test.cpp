@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "radio/serial/clock_follower.h"
 #include "radio/test_field.h"
 
 namespace fieldmesh::radio {
@@ -47,6 +50,22 @@ TEST_F(AttachmentClockTest, FollowsASlowHostClock) {
   node_clock.drift_ppb = -kMaxDriftPpb;
   for (int index = 0; index < 1000; ++index) send_heartbeat(100us);
   EXPECT_LT(std::chrono::abs(measure_clock_error()), 3ms);
+}
+
+TEST_F(AttachmentClockTest, HostThatFollowsTheRadioCausesNoStep) {
+  for (const std::int32_t drift_ppb : {-2 * kMaxDriftPpb, 2 * kMaxDriftPpb}) {
+    attachment.reset();
+    node_clock = {.boot_time = field.medium.get_time(), .drift_ppb = drift_ppb};
+    ClockFollower follower;
+    std::set<Duration> radio_offsets;
+    for (int index = 0; index < 1000; ++index) {
+      send_heartbeat(500us + index * 7 % 3 * 5ms);
+      const Duration delay{parse_medium_message(attachment->encode_reply()).value().delay_us};
+      radio_offsets.insert(message.sent_at.time_since_epoch() + delay - field.medium.get_time());
+      node_clock.boot_time -= follower.record_delay(message.sent_at, delay);
+    }
+    EXPECT_EQ(radio_offsets.size(), 1U) << "drift_ppb " << drift_ppb;
+  }
 }
 
 using AttachmentFrameTest = AttachmentClockTest;

@@ -46,6 +46,7 @@ function(add_driverless_image name main_loop)
 endfunction()
 
 add_driverless_image(controller run_controller)
+add_driverless_image(coprocessor run_coprocessor)
 
 set(mps2_root ${source_root}/firmware/mps2)
 add_library(mps2 OBJECT ${mps2_root}/devices.cpp ${mps2_root}/processor.S

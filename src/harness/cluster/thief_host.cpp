@@ -21,8 +21,8 @@ class StolenRole final : public daemon::NodeRole, private Node, private WallCloc
              harness::NodeIndex node)
       : thief_(adversary, node,
                {context.platform.clock, context.platform.radio,
-                std::bind_front(&radio::UdpRadio::set_promiscuous,
-                                static_cast<radio::UdpRadio*>(&context.platform.radio))}) {}
+                std::bind_front(&radio::HostRadio::set_promiscuous,
+                                static_cast<radio::HostRadio*>(&context.platform.radio))}) {}
 
   Result<> boot_firmware(const daemon::RoleContext& context) {
     const Platform& host = context.platform;
@@ -95,7 +95,7 @@ class PolledThiefHost final : public ThiefHost {
     FIELDMESH_TRY_ASSIGN(directory_, daemon::DataDirectory::open_directory(
                                          mesh_directory.get_data_directory(id), identity_));
     FIELDMESH_TRY_ASSIGN(flash_, daemon::FileFlash::open_image(directory_->get_flash_path()));
-    host_.emplace(io_context_, identity_, *directory_, *flash_, medium);
+    host_.emplace(io_context_, identity_, *directory_, *flash_, daemon::make_udp_radio_factory(io_context_, medium));
     FIELDMESH_TRY(host_->start_node(settings, create_role));
     schedule_poll();
     return server_.emplace(io_context_, *host_).start_listening(mesh_directory.get_socket_path(id));

@@ -24,6 +24,7 @@ class Encoder {
   void visit_value(std::int8_t value) { writer_.write_u8(value); }
   void visit_value(std::uint16_t value) { writer_.write_u16(value); }
   void visit_value(std::uint32_t value) { writer_.write_u32(value); }
+  void visit_value(std::int32_t value) { writer_.write_u32(value); }
   void visit_value(Flow flow) { visit_value(to_underlying(flow)); }
   void visit_value(std::uint64_t value) { writer_.write_u64(value); }
   void visit_value(NodeId value) { writer_.write_node_id(value); }
@@ -54,6 +55,7 @@ class Decoder {
   void visit_value(std::int8_t& value) { value = static_cast<std::int8_t>(reader_.read_u8()); }
   void visit_value(std::uint16_t& value) { value = reader_.read_u16(); }
   void visit_value(std::uint32_t& value) { value = reader_.read_u32(); }
+  void visit_value(std::int32_t& value) { value = static_cast<std::int32_t>(reader_.read_u32()); }
   void visit_value(Flow& flow) { flow = Flow{reader_.read_u8()}; }
   void visit_value(std::uint64_t& value) { value = reader_.read_u64(); }
   void visit_value(NodeId& value) { value = reader_.read_node_id(); }
@@ -132,7 +134,7 @@ struct Layout {
   }
   void visit_field(MediumMessage& message) {
     visit_fields(message.session_id, message.attachment_id, message.acknowledged_sequence,
-                 message.finished_request_id, message.result, message.first_frame_index,
+                 message.delay_us, message.finished_request_id, message.result, message.first_frame_index,
                  message.frames);
   }
 };

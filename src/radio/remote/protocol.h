@@ -54,6 +54,8 @@ struct MediumMessage {
   /// Random, and new each time that the medium powers the node's radio on.
   std::uint64_t attachment_id = 0;
   std::uint64_t acknowledged_sequence = 0;
+  /// The radio's estimate of the node's clock when it read that message, minus its `sent_at`.
+  std::int32_t delay_us = 0;
   /// The request that `result` belongs to, or 0.
   std::uint64_t finished_request_id = 0;
   TransmitResult result;

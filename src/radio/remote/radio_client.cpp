@@ -59,6 +59,7 @@ void RadioClient::apply_datagram(ByteView datagram) {
   if (message->attachment_id != state_.attachment_id) {
     return change_attachment(message->attachment_id);
   }
+  record_delay(Duration{message->delay_us});
   if (acknowledged_sequence_ >= changed_sequence_) state_.request.reset();
   if (message->finished_request_id == state_.request_id) finish_request(message->result);
   deliver_frames(*message);

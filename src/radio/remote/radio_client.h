@@ -45,6 +45,8 @@ class RadioClient : public Radio {
   virtual std::uint64_t generate_session_id() = 0;
   /// Precedes each poll. `is_radio_lost` is true once for each 7 s without an answer.
   virtual void maintain_link(bool /*is_radio_lost*/) {}
+  /// Reports each MediumMessage::delay_us.
+  virtual void record_delay(Duration /*delay*/) {}
   /// These two may call the methods of Radio, which never call them.
   virtual void deliver_frame(const QueuedFrame& frame) = 0;
   virtual void deliver_result(const TransmitResult& result) = 0;
