@@ -35,14 +35,14 @@ NodeHost::NodeHost(asio::io_context& io_context, const Identity& identity, DataD
       boot_id_{Reader(entropy_.generate_array<Bytes<8>>()).read_u64()},
       recorder_(boot_id_, identity.pump_id),
       radio_(create_radio(identity.get_id(), clock_,
-             {[this](const ReceivedFrame& frame) {
-                get_node().handle_frame(frame);
-                run_timers();
-              },
-              [this](const TransmitResult& result) {
-                get_node().handle_transmit_result(result);
-                run_timers();
-              }})),
+                          {[this](const ReceivedFrame& frame) {
+                             get_node().handle_frame(frame);
+                             run_timers();
+                           },
+                           [this](const TransmitResult& result) {
+                             get_node().handle_transmit_result(result);
+                             run_timers();
+                           }})),
       timer_(io_context),
       poll_timer_(io_context),
       retry_timer_(io_context) {}

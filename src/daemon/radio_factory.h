@@ -14,7 +14,7 @@ using RadioFactory = std::function<std::unique_ptr<radio::HostRadio>(
     NodeId node_id, HostClock& clock, radio::HostRadio::Handlers handlers)>;
 
 RadioFactory make_udp_radio_factory(asio::io_context& io_context,
- const asio::ip::udp::endpoint& medium);
+                                    const asio::ip::udp::endpoint& medium);
 
 /// Checks `--medium` or `--radio`, so that a wrong value changes no file.
 [[nodiscard]] Result<RadioFactory> prepare_radio(asio::io_context& io_context,

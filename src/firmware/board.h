@@ -13,7 +13,8 @@ class Board : public Observer {
   virtual Clock& get_clock() = 0;
   virtual Entropy& get_entropy() = 0;
   virtual Flash& get_flash() = 0;
-  /// Returns at `deadline`, or as soon as an input or an interrupt has occurred since the last call.
+  /// Returns at `deadline`, or as soon as an input or an interrupt has occurred since the last
+  /// call.
   virtual void sleep_until(Instant deadline) = 0;
 
   /// Returns the oldest reading that the sensors have taken and that has not been returned.

@@ -15,7 +15,8 @@ class CoprocessorBoard {
   virtual Clock& get_clock() = 0;
   virtual Entropy& get_entropy() = 0;
   virtual SerialPort& get_serial_port() = 0;
-  /// Returns at `deadline`, or as soon as an input or an interrupt has occurred since the last call.
+  /// Returns at `deadline`, or as soon as an input or an interrupt has occurred since the last
+  /// call.
   virtual void sleep_until(Instant deadline) = 0;
 
  protected:

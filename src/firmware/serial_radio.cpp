@@ -27,8 +27,6 @@ std::optional<TransmitResult> SerialRadio::pop_result() {
   return std::exchange(result_, std::nullopt);
 }
 
-std::uint64_t SerialRadio::generate_session_id() {
-  return generate_random_id(entropy_);
-}
+std::uint64_t SerialRadio::generate_session_id() { return generate_random_id(entropy_); }
 
 }  // namespace fieldmesh::firmware

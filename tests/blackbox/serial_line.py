@@ -22,7 +22,8 @@ def decode_packet(packet: bytes) -> bytes | None:
     """`packet` excludes the delimiters."""
     content = packet.replace(b"\xdb\xdc", b"\xc0").replace(b"\xdb\xdd", b"\xdb")
     datagram = content[:-4]
-    return datagram if datagram and content[-4:] == zlib.crc32(datagram).to_bytes(4, "big") else None
+    is_intact = content[-4:] == zlib.crc32(datagram).to_bytes(4, "big")
+    return datagram if is_intact else None
 
 
 class Terminal:

@@ -64,7 +64,8 @@ class Testbed final : private firmware::CoprocessorBoard, private Clock {
     run_for(1ms);
   }
   void run_for(Duration duration) {
-    for (const RadioInstant end_time = driver.get_time() + duration; driver.get_time() < end_time;) {
+    for (const RadioInstant end_time = driver.get_time() + duration;
+         driver.get_time() < end_time;) {
       Instant deadline;
       while ((deadline = coprocessor_.run_step()) <= get_time()) continue;
       while (const auto datagram = node_link_.receive_datagram()) {

@@ -13,7 +13,7 @@ namespace fieldmesh::test {
 namespace {
 
 /// The mean degree of the reference field.
-constexpr std::uint32_t kNeighborCount = 15;
+constexpr std::size_t kNeighborCount = 15;
 constexpr Duration kReadingInterval = 30s;
 /// Above the ids of the nodes.
 constexpr std::uint32_t kFirstAbsentId = 1000;
@@ -80,7 +80,8 @@ void send_readings(MeteredMesh& mesh, MeteredDevice& pump, std::span<MeteredDevi
   };
   const std::uint64_t expected_count = count_stored() + reading_count;
   for (std::size_t index = 0; index < reading_count; ++index) {
-    require_condition(senders[index % senders.size()]->send_message(kPumpId), "a reading is accepted");
+    require_condition(senders[index % senders.size()]->send_message(kPumpId),
+                      "a reading is accepted");
     mesh.run_for(interval);
   }
   for (int second = 0; second < 60 && count_stored() < expected_count; ++second) mesh.run_for(1s);
@@ -98,7 +99,7 @@ void measure_relay(Environment& environment) {
     controllers.push_back(&mesh.add_device(id, {&relay}));
   }
   relay.take_costs();
-  const Duration interval = kReadingInterval / kNeighborCount;
+  const Duration interval = kReadingInterval / int{kNeighborCount};
   send_readings(mesh, pump, controllers, 2 * kNeighborCount, interval);
   require_condition(relay.get_node().get_status().mesh.neighbor_count == kNeighborCount,
                     "the relay has every neighbour");
@@ -174,8 +175,9 @@ void fill_logs(MeteredMesh& mesh, MeteredDevice& pump, MeteredDevice& controller
     mesh.run_for(500ms);
     node.release_inbox(node.get_status().last_inbox_cursor);
   }
-  require_condition(node.get_status().last_inbox_cursor == InboxCursor{first_cursor + kCommandCount},
-                    "the controller has stored every message");
+  require_condition(
+      node.get_status().last_inbox_cursor == InboxCursor{first_cursor + kCommandCount},
+      "the controller has stored every message");
   pump.neighbors.clear();
   controller.neighbors.clear();
   while (controller.send_message(kPumpId)) mesh.run_for(20ms);
@@ -209,8 +211,8 @@ void measure_used_flash(Environment& environment) {
   constexpr std::uint32_t kOrderCount = 8;
   constexpr std::uint32_t kIdsPerOrder = 1000;
   for (std::uint32_t index = 0; index < kOrderCount; ++index) {
-    controller.submit_order(environment.authority.sign_revocation(
-        kFirstAbsentId + index * kIdsPerOrder, kIdsPerOrder));
+    controller.submit_order(
+        environment.authority.sign_revocation(kFirstAbsentId + index * kIdsPerOrder, kIdsPerOrder));
     mesh.run_for(10s);
     if (index == 0) {
       measure_id_reads("scan_1000_ids", "find_id_among_1000", environment, controller);
@@ -218,6 +220,10 @@ void measure_used_flash(Environment& environment) {
   }
   measure_id_reads("scan_8000_ids", "find_id_among_8000", environment, controller);
   measure_boot("boot_full_8000_ids", mesh, controller);
+
+  controller.submit_order(
+      environment.authority.sign_revocation(kFirstAbsentId, kOrderCount * kIdsPerOrder + 1));
+  measure_id_reads("scan_one_large_order", "find_id_in_one_large_order", environment, controller);
 }
 
 }  // namespace

@@ -113,7 +113,7 @@ bool test_repeats_strobe_and_frame(Testbed& testbed) {
 }
 
 bool test_ignores_answer_outside_guard_time(Testbed& testbed) {
-  testbed.respond = [&](const Signal& signal) { testbed.add_answer(signal, 2 * mac::kGuardTime); };
+  testbed.respond = [&](const Signal& signal) { testbed.add_answer(signal, 2 * kGuardTime); };
   const std::optional<TransmitResult> result = testbed.send_burst();
   return result && result->status == TransmitStatus::kNoAcknowledgement &&
          result->transmission_count == 0;
@@ -139,7 +139,7 @@ bool test_receives_burst_with_repetition(Testbed& testbed) {
     const std::size_t index = testbed.sent_signals.size() - 1;
     if (index == frame_indexes.size()) return;
     testbed.add_response(answer, kDataChannel, frames[frame_indexes[index]],
-                         index == 1 ? mac::kGuardTime : 0us);
+                         index == 1 ? kGuardTime : 0us);
   };
   const auto strobe = mac::encode_strobe({.destination = kOwnId, .channel = kDataChannel}, 2, 0);
   testbed.driver.add_signal({RadioInstant{2ms}, kControlChannel, FrameBuffer(strobe)});
@@ -198,12 +198,11 @@ bool test_sends_broadcast_at_end_of_countdown(Testbed& testbed) {
   if (!result || result->status != TransmitStatus::kSent || testbed.sent_signals.size() < 10)
     return false;
   const Signal& beacon = testbed.sent_signals.back();
-  return std::all_of(testbed.sent_signals.begin(), testbed.sent_signals.end() - 1,
-                     [&](const Signal& strobe) {
-                       return testbed.driver.get_end_time(strobe) +
-                                  mac::parse_air_frame(strobe.bytes).countdown ==
-                              beacon.start_time;
-                     });
+  return std::all_of(
+      testbed.sent_signals.begin(), testbed.sent_signals.end() - 1, [&](const Signal& strobe) {
+        return testbed.driver.get_end_time(strobe) + mac::parse_air_frame(strobe.bytes).countdown ==
+               beacon.start_time;
+      });
 }
 
 void run_case(const char* name, bool (*test)(Testbed&), InterruptTimes& longest) {
@@ -232,8 +231,9 @@ void run_case(const char* name, bool (*test)(Testbed&), InterruptTimes& longest)
 
 void report_interrupt_time(const char* name, mps2::Ticks ticks) {
   const std::int64_t instruction_count = to_instruction_count(ticks);
-  mps2::print_line("interrupt", name, instruction_count,
-                   to_processor_time(instruction_count, kInterruptCyclesPer100Instructions).count());
+  mps2::print_line(
+      "interrupt", name, instruction_count,
+      to_processor_time(instruction_count, kInterruptCyclesPer100Instructions).count());
 }
 
 }  // namespace
@@ -250,7 +250,8 @@ int fieldmesh::mps2::run_program() {
   run_case("full_queue_acknowledges_nothing", test_full_queue_acknowledges_nothing, longest);
   run_case("wakes_for_announced_broadcast", test_wakes_for_announced_broadcast, longest);
   run_case("finds_wake_frame_by_tone", test_finds_wake_frame_by_tone, longest);
-  run_case("sends_broadcast_at_end_of_countdown", test_sends_broadcast_at_end_of_countdown, longest);
+  run_case("sends_broadcast_at_end_of_countdown", test_sends_broadcast_at_end_of_countdown,
+           longest);
   report_interrupt_time("frame_to_send", longest.frame_to_send);
   report_interrupt_time("timer_to_send", longest.timer_to_send);
   report_interrupt_time("masked", longest.masked);

@@ -91,8 +91,9 @@ void MeteredDevice::run_timers() {
 }
 
 void MeteredDevice::receive_frame(ByteView bytes) {
-  run_handler(costs_.frames, harness::kHandleFrameCost,
-              [&] { get_node().handle_frame({bytes, kSnrDb, get_time()}); });
+  run_handler(costs_.frames, harness::kHandleFrameCost, [&] {
+    get_node().handle_frame({bytes, kSnrDb, get_time()});
+  });
   run_timers();
 }
 

@@ -9,7 +9,8 @@ OPERATIONS = """
     hash_32_bytes hash_1024_bytes prf_32_bytes prf_frame
     handle_frame handle_transmit_result run_timers
     join_mesh forward_reading send_reading relay_key
-    scan_log_record scan_1000_ids scan_8000_ids find_id_among_1000 find_id_among_8000
+    scan_log_record scan_1000_ids scan_8000_ids scan_one_large_order
+    find_id_among_1000 find_id_among_8000 find_id_in_one_large_order
     boot_empty boot_full_new_flash boot_full_used_flash boot_full_8000_ids
 """.split()
 
@@ -38,7 +39,7 @@ def test_model_is_at_most_20_percent_cheaper_than_the_image(costs, operation):
     )
 
 
-@pytest.mark.parametrize("name", ["boot_empty", "boot_full_new_flash", "boot_full_used_flash"])
+@pytest.mark.parametrize("name", [name for name in OPERATIONS if name.startswith("boot")])
 def test_node_handles_frames_within_2_s_of_power_on(output, name):
     """Work that the boot defers to a later call counts too."""
     ((ready_ms, stall_ms),) = (fields[2:] for fields in output if fields[:2] == ["boot", name])

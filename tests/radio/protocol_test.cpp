@@ -28,7 +28,8 @@ TEST(ProtocolTest, LargestMessagesRoundTrip) {
   EXPECT_EQ(parsed.settings, message.settings);
   EXPECT_THAT(encode_message(parsed), testing::ElementsAreArray(datagram));
 
-  MediumMessage reply{.delay_us = -1, .result = {.answered_at = Instant{1s}, .was_channel_busy = true}};
+  MediumMessage reply{.delay_us = -1,
+                      .result = {.answered_at = Instant{1s}, .was_channel_busy = true}};
   while (!reply.frames.full())
     reply.frames.push_back({message.request->frames[0], -3, Instant{2s}});
   const Datagram reply_datagram = encode_message(reply);

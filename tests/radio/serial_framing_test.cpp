@@ -36,8 +36,9 @@ TEST(SerialFramingTest, EncodesTheDocumentedExample) {
 
 TEST(SerialFramingTest, LargestDatagramPassesAndALargerOneDoesNot) {
   const ByteList largest(kMaxDatagramBytes, kSlipEnd);
-  EXPECT_THAT(decode_packets({encode_packet(ByteList(kMaxDatagramBytes + 1)), encode_packet(largest)}),
-              ElementsAre(largest));
+  EXPECT_THAT(
+      decode_packets({encode_packet(ByteList(kMaxDatagramBytes + 1)), encode_packet(largest)}),
+      ElementsAre(largest));
 }
 
 TEST(SerialFramingTest, CorruptPacketDoesNotAffectTheNext) {

@@ -23,10 +23,12 @@ file(GLOB firmware_sources CONFIGURE_DEPENDS ${source_root}/firmware/*.cpp
      ${source_root}/radio/remote/*.cpp)
 add_library(firmware OBJECT ${core_sources} ${firmware_sources}
             ${source_root}/crypto/library_crypto.cpp)
-# These run for every frame. With -Os, the timers take 1.7 times as long as the model allows, and
+# These run for every frame or revoked id. With -Os, the timers take 1.7 times as long as the model allows, and
 # -O2 for everything takes 60 KiB more; see journal/firmware-costs.md.
 set(hot_sources ${core_sources})
-list(FILTER hot_sources INCLUDE REGEX "/core/(base/|controller/|link/|mac/|mesh|routing/|storage/|transport/|valve/|wire/)")
+list(FILTER hot_sources EXCLUDE REGEX "/core/(epoch|identity)/")
+list(APPEND hot_sources ${source_root}/core/epoch/revocation_log.cpp
+     ${source_root}/core/epoch/stored_order.cpp)
 set_source_files_properties(${hot_sources} PROPERTIES COMPILE_OPTIONS -O2)
 target_link_libraries(firmware PUBLIC crypto_libraries)
 target_include_directories(firmware PUBLIC ${source_root})

@@ -95,7 +95,8 @@ class PolledThiefHost final : public ThiefHost {
     FIELDMESH_TRY_ASSIGN(directory_, daemon::DataDirectory::open_directory(
                                          mesh_directory.get_data_directory(id), identity_));
     FIELDMESH_TRY_ASSIGN(flash_, daemon::FileFlash::open_image(directory_->get_flash_path()));
-    host_.emplace(io_context_, identity_, *directory_, *flash_, daemon::make_udp_radio_factory(io_context_, medium));
+    host_.emplace(io_context_, identity_, *directory_, *flash_,
+                  daemon::make_udp_radio_factory(io_context_, medium));
     FIELDMESH_TRY(host_->start_node(settings, create_role));
     schedule_poll();
     return server_.emplace(io_context_, *host_).start_listening(mesh_directory.get_socket_path(id));

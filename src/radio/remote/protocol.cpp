@@ -134,8 +134,8 @@ struct Layout {
   }
   void visit_field(MediumMessage& message) {
     visit_fields(message.session_id, message.attachment_id, message.acknowledged_sequence,
-                 message.delay_us, message.finished_request_id, message.result, message.first_frame_index,
-                 message.frames);
+                 message.delay_us, message.finished_request_id, message.result,
+                 message.first_frame_index, message.frames);
   }
 };
 
