@@ -11,3 +11,5 @@ stack for cryptography and nothing for medium access.
 The image grew to 216 KiB of code and 73 KiB of RAM; medium access is 5.3 KiB of that code. If code gets
 short, the largest items are libsodium's table for the base point (30 KiB; the general X25519 can replace
 it) and its unrolled BLAKE2b (14 KiB). A signature check takes 3.3 KiB of stack.
+
+These sizes are those of the first image. [Running it](firmware-costs.md) later changed the compiler options and the limits.

@@ -173,7 +173,9 @@ bool test_stops_listening_without_node(Testbed& testbed) {
 bool test_new_session_inherits_nothing(Testbed& testbed) {
   testbed.is_frame_acknowledged();
   testbed.start_request({});
+  const RadioInstant restart_time = testbed.driver.get_time();
   testbed.start_session(2);
+  if (testbed.driver.get_time() > restart_time + 10ms) return false;
   const std::size_t sent_count = testbed.sent_signals.size();
   testbed.run_for(2s);
   return testbed.sent_signals.size() == sent_count && testbed.reply.frames.empty() &&
