@@ -175,6 +175,31 @@ TrafficSettings read_traffic(const TomlValue& table) {
   return traffic;
 }
 
+RectSelector read_rect(const TomlValue& value) {
+  const auto cells = value.read_tuple(4, 4, "[x0, y0, x1, y1]");
+  const Position min = read_coordinates(cells[0], cells[1]);
+  const Position max = read_coordinates(cells[2], cells[3]);
+  if (min.x_m > max.x_m || min.y_m > max.y_m) value.reject_value("needs x0 <= x1 and y0 <= y1");
+  return {min, max};
+}
+
+radio::Interference read_interference(const TomlValue& table) {
+  const RectSelector rect = read_rect(table.get_member("rect"));
+  radio::Interference interference{.min = rect.min, .max = rect.max};
+  const TomlValue channels = table.get_member("channels");
+  for (const TomlValue& channel : channels.read_tuple(1, kChannelCount, "1 to 16 channels")) {
+    interference.channels.set(channel.read_integer(0, kChannelCount - 1));
+  }
+  if (const auto value = table.find_member("snr_db")) {
+    interference.snr_db = static_cast<float>(value->read_number(radio::kInterferenceSnrDb, 120));
+  }
+  if (const auto value = table.find_member("duty")) interference.duty = value->read_number(0, 1);
+  if (const auto value = table.find_member("burst_ms")) {
+    interference.burst_duration = from_seconds(value->read_number(0.2, 3'600'000) / 1000);
+  }
+  return interference;
+}
+
 Selector read_selector(const TomlValue& value) {
   if (value.is_array()) {
     std::vector<NodeId> ids;
@@ -188,11 +213,7 @@ Selector read_selector(const TomlValue& value) {
   }
   if (const auto rect = value.find_member("rect")) {
     value.check_keys({"rect"});
-    const auto cells = rect->read_tuple(4, 4, "[x0, y0, x1, y1]");
-    const Position min = read_coordinates(cells[0], cells[1]);
-    const Position max = read_coordinates(cells[2], cells[3]);
-    if (min.x_m > max.x_m || min.y_m > max.y_m) rect->reject_value("needs x0 <= x1 and y0 <= y1");
-    return RectSelector{min, max};
+    return read_rect(*rect);
   }
   if (const auto fraction = value.find_member("fraction")) {
     value.check_keys({"fraction", "seed"});
@@ -218,7 +239,10 @@ std::vector<std::string_view> list_event_keys(Action action) {
     case Action::kRotate:
       return {"at_s", "action", "via"};
     case Action::kHeal:
+    case Action::kStopInterference:
       return {"at_s", "action"};
+    case Action::kInterfere:
+      return {"at_s", "action", "rect", "channels", "snr_db", "duty", "burst_ms"};
     case Action::kRestart:
       return {"at_s", "action", "nodes", "disk"};
     case Action::kSetLoss:
@@ -231,8 +255,8 @@ std::vector<std::string_view> list_event_keys(Action action) {
 }
 
 ScenarioEvent read_event(const TomlValue& table, const Scenario& scenario) {
-  table.check_keys(
-      {"at_s", "action", "nodes", "via", "to", "attacks", "move_to", "disk", "loss", "pump_id"});
+  table.check_keys({"at_s", "action", "nodes", "via", "to", "attacks", "move_to", "disk", "loss",
+                    "pump_id", "rect", "channels", "snr_db", "duty", "burst_ms"});
   const auto action = static_cast<Action>(table.get_member("action").read_choice(kActionNames));
   table.check_keys(list_event_keys(action));
 
@@ -241,13 +265,15 @@ ScenarioEvent read_event(const TomlValue& table, const Scenario& scenario) {
   event.line_number = table.get_line_number();
   event.time = from_seconds(table.get_member("at_s").read_number(
       to_seconds(scenario.get_start_time()), to_seconds(scenario.get_end_time())));
-  const bool requires_nodes =
-      action != Action::kRotate && action != Action::kHeal && action != Action::kSetLoss;
+  const bool requires_nodes = action != Action::kRotate && action != Action::kHeal &&
+                              action != Action::kSetLoss && action != Action::kInterfere &&
+                              action != Action::kStopInterference;
   if (requires_nodes || table.find_member("nodes")) {
     event.nodes = read_selector(table.get_member("nodes"));
   }
   if (event.has_order()) event.via = read_selector(table.get_member("via"));
   if (action == Action::kSetLoss) event.loss = table.get_member("loss").read_number(0, 1);
+  if (action == Action::kInterfere) event.interference = read_interference(table);
   if (action == Action::kAssign || table.find_member("pump_id"))
     event.pump_id = read_node_id(table.get_member("pump_id"));
   if (const auto value = table.find_member("to")) event.to = read_selector(*value);

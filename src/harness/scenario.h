@@ -11,7 +11,7 @@
 #include "core/mesh_status.h"
 #include "harness/scenario_time.h"
 #include "host/result.h"
-#include "radio/link_table.h"
+#include "radio/interference.h"
 
 namespace fieldmesh::harness {
 
@@ -34,10 +34,14 @@ enum class Action : std::uint8_t {
   kFillDisk,    // Every write of the node fails, across restarts, until kFreeDisk.
   kFreeDisk,
   kAssign,  // Moves controllers to another pump.
+  kInterfere,
+  kStopInterference,
 };
-inline constexpr std::array<std::string_view, 15> kActionNames{
-    "steal", "revoke", "rotate",   "partition",   "heal",      "kill",      "snapshot", "restart",
-    "pause", "resume", "set_loss", "block_links", "fill_disk", "free_disk", "assign"};
+inline constexpr std::array<std::string_view, 17> kActionNames{
+    "steal",     "revoke",           "rotate",    "partition", "heal",
+    "kill",      "snapshot",         "restart",   "pause",     "resume",
+    "set_loss",  "block_links",      "fill_disk", "free_disk", "assign",
+    "interfere", "stop_interference"};
 
 enum class Attack : std::uint8_t {
   kReplay,
@@ -88,18 +92,19 @@ using Selector = std::variant<std::vector<NodeId>, NearSelector, RectSelector, F
 struct ActionSettings {
   ScenarioTime time{};
   Action action{};
-  std::vector<Attack> attacks;      // kSteal
-  std::optional<Position> move_to;  // kSteal
-  DiskMode disk = DiskMode::kKeep;  // kRestart
-  double loss = 0;                  // kSetLoss
-  NodeId pump_id{};                 // kAssign, and a kRevoke that names a successor.
+  std::vector<Attack> attacks;       // kSteal
+  std::optional<Position> move_to;   // kSteal
+  DiskMode disk = DiskMode::kKeep;   // kRestart
+  double loss = 0;                   // kSetLoss
+  NodeId pump_id{};                  // kAssign, and a kRevoke that names a successor.
+  radio::Interference interference;  // kInterfere
 
   bool has_order() const {
     return action == Action::kRevoke || action == Action::kRotate || action == Action::kAssign;
   }
   bool ends_outage() const {
     return action == Action::kRestart || action == Action::kResume || action == Action::kHeal ||
-           action == Action::kFreeDisk;
+           action == Action::kFreeDisk || action == Action::kStopInterference;
   }
   bool loses_disk() const { return action == Action::kRestart && disk != DiskMode::kKeep; }
 };

@@ -9,6 +9,8 @@ radio::MediumOptions get_medium_options(const Scenario& scenario) {
 void apply_step_to_medium(const Step& step, radio::Medium& medium) {
   if (step.action == Action::kPartition) medium.add_partition(step.nodes);
   if (step.action == Action::kHeal) medium.heal_partitions();
+  if (step.action == Action::kInterfere) medium.add_interference(step.interference);
+  if (step.action == Action::kStopInterference) medium.stop_interference();
   if (step.action == Action::kSetLoss) {
     if (step.nodes.size() == medium.get_link_table().get_node_count()) {
       medium.set_loss(step.loss);

@@ -34,7 +34,8 @@ struct Step : ActionSettings {
 
 radio::MediumOptions get_medium_options(const Scenario& scenario);
 
-/// Applies partitions, heals, blocked links, loss and `move_to`. Other steps change nothing.
+/// Applies partitions, heals, blocked links, loss, interference and `move_to`. Other steps change
+/// nothing.
 void apply_step_to_medium(const Step& step, radio::Medium& medium);
 
 }  // namespace fieldmesh::harness

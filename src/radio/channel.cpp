@@ -5,6 +5,8 @@
 namespace fieldmesh::radio {
 namespace {
 
+constexpr Duration kMaxSensingInterval = 2ms;
+
 /// False if the receiver is on another channel, is locked, or does not listen during `signal`.
 bool can_notice(const ReceiverState& state, const Signal& signal) {
   return (static_cast<int>(state.channel == signal.channel) &
@@ -30,7 +32,8 @@ bool passes_filter(const ReceiverState& state, const AirFrame& frame) {
 
 Channel::Channel(LinkTable links, const RadioProfile& profile, double loss, Random random)
     : topology_(std::move(links)),
-      signals_(topology_, profile.get_airtime(kMaxAirFrameBytes)),
+      interference_(random.derive_stream(2)),
+      signals_(topology_, interference_, profile.get_airtime(kMaxAirFrameBytes)),
       bursty_loss_(topology_.get_link_table(), loss, random.derive_stream(0)),
       random_(derive_local_stream(random.derive_stream(1), topology_.get_link_table())),
       energy_time_(profile.energy_time),
@@ -113,6 +116,35 @@ bool Channel::is_carrier_busy(NodeIndex node, MediumTime now) {
   const ReceiverState& state = states_[node];
   return now < state.locked_until ||
          signals_.measure_power(node, state.channel, now) >= busy_power_;
+}
+
+bool Channel::sense_interference(NodeIndex node, MediumTime now) {
+  receivers_[node].advance_to(now);
+  const ReceiverState& state = states_[node];
+  if (!state.is_sampling || now < state.listen_from) return false;
+  float total_power = 0;
+  MediumTime energy_end = kMaxTime;
+  interference_.visit_bursts(topology_.get_link_table().get_position(node), kControlChannel, now,
+                             now + 1us,
+                             [&](MediumTime /*start_time*/, MediumTime end_time, float power) {
+                               total_power += power;
+                               energy_end = std::min(energy_end, end_time);
+                             });
+  if (total_power < busy_power_ || energy_end - now < energy_time_) return false;
+  receivers_[node].extend_sample(energy_end);
+  return true;
+}
+
+MediumTime Channel::find_next_sensing_time(NodeIndex node, MediumTime now) {
+  const MediumTime burst_time = interference_.find_next_burst(
+      topology_.get_link_table().get_position(node), kControlChannel, now);
+  if (burst_time == kMaxTime) return kMaxTime;
+  receivers_[node].advance_to(now);
+  const ReceiverState& state = states_[node];
+  // Any command can end a period or move a sample, so the state is read again soon.
+  const MediumTime latest_time = std::min(burst_time, now + kMaxSensingInterval);
+  if (now < state.listen_from) return std::min(latest_time, state.listen_from);
+  return state.listen_until < latest_time ? state.listen_until + 1us : latest_time;
 }
 
 bool Channel::lock_receiver(const Signal& signal, const PowerLink& link) {

@@ -27,6 +27,7 @@ class Channel {
 
   Topology& get_topology() { return topology_; }
   BurstyLoss& get_bursty_loss() { return bursty_loss_; }
+  InterferenceSet& get_interference() { return interference_; }
   Receiver& get_receiver(NodeIndex node) { return receivers_[node]; }
 
   /// Loads what an event of `node` reads first into the cache.
@@ -53,10 +54,16 @@ class Channel {
   DecodeOutcome decode_signal(const Signal& signal, const PowerLink& link);
   bool is_carrier_busy(NodeIndex node, MediumTime now);
 
+  /// Extends a sample of `node` that senses a burst of interference now, and returns true if so.
+  bool sense_interference(NodeIndex node, MediumTime now);
+  /// Returns when to call that next, or kMaxTime if no interference reaches the control channel.
+  MediumTime find_next_sensing_time(NodeIndex node, MediumTime now);
+
  private:
   bool lock_receiver(const Signal& signal, const PowerLink& link);
 
   Topology topology_;
+  InterferenceSet interference_;
   SignalLog signals_;
   BurstyLoss bursty_loss_;
   Random random_;

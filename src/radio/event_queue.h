@@ -12,7 +12,7 @@ namespace fieldmesh::radio {
 
 /// Simultaneous events run in this order, so a frame that ends does not overlap one that starts,
 /// and a timeout sees both.
-enum class EventKind : std::uint8_t { kFrameEnd, kFrameStart, kFirstTimer };
+enum class EventKind : std::uint8_t { kFrameEnd, kFrameStart, kInterference, kFirstTimer };
 inline constexpr std::size_t kEventKindCount =
     to_underlying(EventKind::kFirstTimer) + kPhyTimerCount;
 

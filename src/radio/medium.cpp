@@ -91,6 +91,14 @@ struct Medium::State {
     for (const Notification& entry : environment.notifications) listener.prefetch_node(entry.node);
   }
 
+  /// Samples cause no events, except for the radios that interference can extend them for.
+  void schedule_sensing(NodeIndex node) {
+    if (!radios[node]->is_powered()) return;
+    radios[node]->get_transceiver().schedule_event(
+        EventKind::kInterference,
+        environment.channel.find_next_sensing_time(node, environment.now));
+  }
+
   void run_event(const Event& event) {
     prefetch_events();
     environment.now = event.time;
@@ -111,6 +119,10 @@ struct Medium::State {
         radios[link.receiver]->handle_signal_end(signal, link);
       }
       if (signal.frame.kind == FrameKind::kBroadcast) prefetch_broadcast_receivers();
+    } else if (event.kind == EventKind::kInterference) {
+      if (environment.channel.sense_interference(event.node, event.time))
+        radio.get_mac().handle_carrier();
+      schedule_sensing(event.node);
     }
   }
 
@@ -157,7 +169,10 @@ void Medium::advance_to(MediumTime time) {
   environment.now = std::max(environment.now, time);
 }
 
-void Medium::power_on(NodeIndex node, LocalClock clock) { state_->radios[node]->power_on(clock); }
+void Medium::power_on(NodeIndex node, LocalClock clock) {
+  state_->radios[node]->power_on(clock);
+  state_->schedule_sensing(node);
+}
 
 void Medium::power_off(NodeIndex node) { state_->radios[node]->power_off(); }
 
@@ -217,7 +232,15 @@ void Medium::set_loss(double loss, std::span<const NodeIndex> nodes) {
 
 void Medium::move_node(NodeIndex node, Position position) {
   state_->environment.channel.get_topology().move_node(node, position);
+  state_->schedule_sensing(node);
 }
+
+void Medium::add_interference(const Interference& interference) {
+  state_->environment.channel.get_interference().add_interference(interference);
+  for (NodeIndex node = 0; node < state_->radios.size(); ++node) state_->schedule_sensing(node);
+}
+
+void Medium::stop_interference() { state_->environment.channel.get_interference().clear(); }
 
 void Medium::add_tap(Tap tap) { state_->environment.taps.push_back(std::move(tap)); }
 

@@ -7,6 +7,7 @@
 
 #include "core/mac/receive_queue.h"
 #include "core/platform/radio.h"
+#include "radio/interference.h"
 #include "radio/link_table.h"
 #include "radio/local_clock.h"
 #include "radio/observation.h"
@@ -105,6 +106,9 @@ class Medium {
   /// Sets the bursty loss of every link that has an end in `nodes`.
   void set_loss(double loss, std::span<const NodeIndex> nodes);
   void move_node(NodeIndex node, Position position);
+  /// Interference accumulates.
+  void add_interference(const Interference& interference);
+  void stop_interference();
 
   // ---- Observation ----
 

@@ -2,8 +2,9 @@
 
 namespace fieldmesh::radio {
 
-SignalLog::SignalLog(Topology& topology, Duration max_airtime)
+SignalLog::SignalLog(Topology& topology, const InterferenceSet& interference, Duration max_airtime)
     : topology_(topology),
+      interference_(interference),
       max_airtime_(max_airtime),
       radius_m_(topology.get_link_table().get_max_distance_m(kInterferenceSnrDb)) {}
 
@@ -49,10 +50,14 @@ float SignalLog::measure_peak_interference(NodeIndex receiver, const Signal& sig
   return peak_power;
 }
 
-/// Collects the signals of other senders that overlap `interval` on its channel.
+/// Collects the signals of other senders, and the bursts, that overlap `interval` on its channel.
 void SignalLog::collect_interferers(NodeIndex receiver, const Signal& interval) {
   interferers_.clear();
   const Position position = topology_.get_link_table().get_position(receiver);
+  interference_.visit_bursts(position, interval.channel, interval.start_time, interval.end_time,
+                             [this](MediumTime start_time, MediumTime end_time, float power) {
+                               interferers_.push_back({start_time, end_time, power});
+                             });
   const Entries& entries = channels_[interval.channel];
   // Few entries interfere. This loop drops most of the others without a branch.
   if (candidates_.size() < entries.size()) candidates_.resize(entries.size());

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "radio/interference.h"
 #include "radio/signal.h"
 #include "radio/topology.h"
 
@@ -12,7 +13,7 @@ namespace fieldmesh::radio {
 class SignalLog {
  public:
   /// No query reaches further than `max_airtime` into the past.
-  SignalLog(Topology& topology, Duration max_airtime);
+  SignalLog(Topology& topology, const InterferenceSet& interference, Duration max_airtime);
 
   void add_signal(const Signal& signal);
   void truncate_signal(const Signal& signal, MediumTime end_time);
@@ -43,6 +44,7 @@ class SignalLog {
   float sum_power(MediumTime time) const;
 
   Topology& topology_;
+  const InterferenceSet& interference_;
   Duration max_airtime_;
   double radius_m_;
   std::array<Entries, kChannelCount> channels_;

@@ -135,7 +135,7 @@ TEST_P(RotationTest, KeyOfferOvertakesQueuedPackets) {
   mesh.restrict_to_chain();
   mesh.simulation.run_until(19990ms);
   mesh.set_link_blocked(kRelay, kPump, true);
-  mesh.simulation.run_until(20801ms);
+  mesh.simulation.run_until(20805ms);  // During the signature check.
   const MeshStatus status = mesh.get_status(kRelay);
   ASSERT_EQ(status.state.epoch, Epoch{1});
   ASSERT_GE(status.queued_packet_count, 6U);

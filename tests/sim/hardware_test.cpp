@@ -85,7 +85,7 @@ TEST(HardwareTest, ChargesFlashReadsOnlyInAHandler) {
     hardware.disk.read_bytes(0, id);
   };
   EXPECT_EQ(hardware.measure_cost(read_flash), 0us);
-  EXPECT_EQ(hardware.measure_cost([&] { hardware.disk.meter_reads(read_flash); }), 78us + 35us);
+  EXPECT_EQ(hardware.measure_cost([&] { hardware.disk.meter_reads(read_flash); }), 104us + 25us);
 }
 
 TEST(HardwareTest, AppliesEffectsAtCpuTimeUntilPowerLoss) {

@@ -59,6 +59,24 @@ TEST(SimulationTest, EnergyCoversTrafficPhaseOnly) {
   EXPECT_GT(measurements.usage[2].erases_per_page, 0);
 }
 
+TEST(SimulationTest, ChecksExcuseOnlyInterferenceOnMoreThanFourAdjacentChannels) {
+  const auto run_interference = [](std::string_view channels) {
+    const std::string event = fmt::format(
+        R"({{ at_s = 5, action = "interfere", rect = [-9e3, -9e3, 9e3, 9e3], channels = {} }})",
+        channels);
+    return SimulatedMesh(build_scenario(event, kRevocation)).run_and_check();
+  };
+  const Outcome jammed = run_interference("[0, 1, 2, 3, 4]");
+  EXPECT_THAT(jammed.violations, IsEmpty());
+  EXPECT_LT(jammed.report["readings"]["acked"], 20);
+  EXPECT_LE(jammed.report["rotations"][0]["eligible_count"], 1);
+  const Outcome narrow = run_interference("[7, 8, 9, 10]");
+  EXPECT_THAT(narrow.violations, IsEmpty());
+  EXPECT_EQ(narrow.report["readings"]["acked"], 80);
+  EXPECT_EQ(narrow.report["rotations"][0]["eligible_count"], 11);
+  EXPECT_EQ(narrow.report["rotations"][0]["adopted_count"], 11);
+}
+
 TEST(SimulationTest, KillDuringSignatureCheckHidesWholeHandler) {
   SimulatedMesh mesh(
       build_scenario(kRevocation, R"({ at_s = 10.02, action = "restart", nodes = [2] })"));

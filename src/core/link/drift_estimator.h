@@ -16,7 +16,7 @@ constexpr Duration wrap_offset(Duration elapsed, Duration interval) {
 }
 
 /// The rate of a neighbour's clock relative to this node's, from two exact observations of its
-/// sample phase. After 30 s, it narrows the uncertainty of that phase from 2.4 ms to 0.06 ms.
+/// sample phase. After 30 s, it narrows the uncertainty of that phase from 2.4 ms to 0.07 ms.
 class DriftEstimator {
  public:
   struct Prediction {

@@ -20,6 +20,11 @@ bool needs_detour(const Neighbor& neighbor, Flow flow, Instant now) {
          neighbor.quality.get_failure_count() >= kDetourFailureCount;
 }
 
+bool has_failed_once(const Neighbor& neighbor) {
+  return neighbor.is_alive() && neighbor.state == LinkState::kReady &&
+         neighbor.quality.get_failure_count() == 1;
+}
+
 }  // namespace
 
 NextHop NextHops::choose_next_hop(const Packet& packet, Instant now,
@@ -49,6 +54,7 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
   const Flow flow = packet.get_flow();
   Instant retry_at = kNever;
   NeighborSet available;
+  NeighborSet failed_once;
   const bool is_sparse =
       links_.neighbors.count_current_sessions() < kSufficientSessionCount * 3 / 4;
   const Cost loaded_cost = is_sparse ? kMaxSparseAlternateCost : kSpreadCost;
@@ -57,6 +63,7 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
     if (routes_.get_cost_via(*route, index) > route->cost + alternate_cost) continue;
     const NextHop hop = choose_direct(&neighbors_[index], flow, now);
     if (hop.neighbor != nullptr) available.insert(index);
+    if (hop.neighbor == nullptr && has_failed_once(neighbors_[index])) failed_once.insert(index);
     retry_at = std::min(retry_at, hop.retry_at);
   }
   const int own_cost = compute_overload_cost(links_.load.get_level(now), links_.power_supply);
@@ -71,7 +78,15 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
     return routes_.get_cost_via(*route, index) +
            (environment_.is_low_power() ? drain_cost : neighbor.load.level) + noise;
   });
-  if (best) return {&neighbors_[*best]};
+  if (best) {
+    // Two hidden senders with the same period meet at one sample every time, so leaving a relay at
+    // its first failure would drain the alternate for good.
+    for (const NeighborIndex index : environment_.is_low_power() ? failed_once : NeighborSet{}) {
+      if (neighbors_[index].load.drain_cost + kUnitCost < neighbors_[*best].load.drain_cost)
+        return choose_direct(&neighbors_[index], flow, now);
+    }
+    return {&neighbors_[*best]};
+  }
   // Two nodes that have both lost the target would pass the packet back and forth.
   if (packet.detour_source) return {nullptr, retry_at};
   Neighbor* selected = &neighbors_[route->next_hop];

@@ -27,7 +27,26 @@ void Topology::apply_step(const Step& step) {
   } else if (step.action == Action::kHeal) {
     blocked_links_.clear();
     for (Node& node : nodes_) node.side = 0;
+  } else if (step.action == Action::kInterfere) {
+    interferences_.push_back(step.interference);
+  } else if (step.action == Action::kStopInterference) {
+    interferences_.clear();
   }
+  if (interferences_.empty() && step.action != Action::kStopInterference) return;
+  for (NodeIndex index = 0; index < nodes_.size(); ++index)
+    nodes_[index].is_jammed = is_jammed(index);
+}
+
+bool Topology::is_jammed(NodeIndex node) const {
+  radio::ChannelSet channels;
+  for (const radio::Interference& interference : interferences_) {
+    if (interference.contains_position(links_.get_position(node)))
+      channels |= interference.channels;
+  }
+  // Each step shortens every run of adjacent channels by one.
+  for (std::size_t count = 0; count < kMaxInterferedChannelCount; ++count)
+    channels &= channels >> 1;
+  return channels.any();
 }
 
 LinkFilter Topology::get_link_filter() const {
@@ -47,8 +66,8 @@ bool Topology::is_link_open(NodeIndex first, NodeIndex second) const {
   const Node& right = nodes_[second];
   const double loss = left.loss_version > right.loss_version ? left.loss : right.loss;
   return left.condition.is_active() && right.condition.is_active() && left.side == right.side &&
-         loss < kCutLinkLoss && !blocked_links_.contains({first, second}) &&
-         !blocked_links_.contains({second, first});
+         loss < kCutLinkLoss && !left.is_jammed && !right.is_jammed &&
+         !blocked_links_.contains({first, second}) && !blocked_links_.contains({second, first});
 }
 
 }  // namespace fieldmesh::harness

@@ -10,6 +10,8 @@ namespace fieldmesh::harness {
 
 /// A link with at least this much bursty loss counts as cut.
 inline constexpr double kCutLinkLoss = 0.95;
+/// So does a link whose end has interference on more adjacent channels than this.
+inline constexpr std::size_t kMaxInterferedChannelCount = 4;
 
 class Topology {
  public:
@@ -30,13 +32,16 @@ class Topology {
     /// A link has the loss of the end that was set last.
     std::uint32_t loss_version = 0;
     double loss = 0;
+    bool is_jammed = false;
   };
 
+  bool is_jammed(NodeIndex node) const;
   bool is_link_open(NodeIndex first, NodeIndex second) const;
 
   radio::LinkTable links_;
   std::vector<Node> nodes_;
   std::set<DirectedLink> blocked_links_;
+  std::vector<radio::Interference> interferences_;
   std::uint32_t last_side_ = 0;
   std::uint32_t step_count_ = 0;
 };

@@ -54,6 +54,20 @@ std::string format_event(const Evidence& evidence, HistoryEvent event) {
                      evidence.field.get_id(event.node), format_event_fields(evidence, event));
 }
 
+Json describe_interference(const radio::Interference& interference) {
+  Json channels = Json::array();
+  for (std::size_t channel = 0; channel < kChannelCount; ++channel) {
+    if (interference.channels[channel]) channels.push_back(channel);
+  }
+  const Position& min = interference.min;
+  const Position& max = interference.max;
+  return {{"rect", {min.x_m, min.y_m, max.x_m, max.y_m}},
+          {"channels", channels},
+          {"snr_db", interference.snr_db},
+          {"duty", interference.duty},
+          {"burst_ms", 1000 * to_seconds(interference.burst_duration)}};
+}
+
 }  // namespace
 
 Json describe_step(const Field& field, const Step& step) {
@@ -66,6 +80,7 @@ Json describe_step(const Field& field, const Step& step) {
   if (step.action == Action::kRestart) json["disk"] = kDiskModeNames[to_underlying(step.disk)];
   if (step.action == Action::kSetLoss) json["loss"] = step.loss;
   if (step.action == Action::kBlockLinks) json["link_count"] = step.links.size();
+  if (step.action == Action::kInterfere) json.update(describe_interference(step.interference));
   if (step.action == Action::kSteal) json["attacks"] = Json::array();
   for (const Attack attack : step.attacks) {
     json["attacks"].push_back(kAttackNames[to_underlying(attack)]);

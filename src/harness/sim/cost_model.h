@@ -27,9 +27,9 @@ inline constexpr CpuTime kHandleTransmitResultCost = 68us;
 inline constexpr CpuTime kRunTimersCost = 225us;
 // Flash::read_bytes(), with the checksum and decoding that its caller does with the bytes.
 inline constexpr CpuTime kFlashReadCallCost = 4us;
-inline constexpr CpuTime kFlashReadByteCost = 370ns;
+inline constexpr CpuTime kFlashReadByteCost = 500ns;
 /// A read of one revoked id, with the work of locating it.
-inline constexpr CpuTime kRevokedIdReadCost = 35us;
+inline constexpr CpuTime kRevokedIdReadCost = 25us;
 /// Adding a newly revoked id to the filter and the checksums.
 inline constexpr CpuTime kNewIdCost = 7us;
 

@@ -31,6 +31,8 @@ void apply_step_to_node(const Step& step, SimulatedNode& node) {
     case Action::kHeal:
     case Action::kSetLoss:
     case Action::kBlockLinks:
+    case Action::kInterfere:
+    case Action::kStopInterference:
       return;
   }
 }
