@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/simulated_mesh.h"
 
@@ -59,13 +60,20 @@ TEST(SimulationTest, EnergyCoversTrafficPhaseOnly) {
   EXPECT_GT(measurements.usage[2].erases_per_page, 0);
 }
 
+Outcome run_interference(std::string_view channels) {
+  const std::string event = fmt::format(
+      R"({{ at_s = 5, action = "interfere", rect = [-9e3, -9e3, 9e3, 9e3], channels = {} }})",
+      channels);
+  return SimulatedMesh(build_scenario(event, kRevocation)).run_and_check();
+}
+
+// A known issue; see journal/busy-control-channel.md.
+TEST(SimulationTest, InterferenceOnTheControlChannelDoesNotStopTheRotation) {
+  const Outcome outcome = run_interference("[0]");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome.violations, IsEmpty()), "adoption_deadline");
+}
+
 TEST(SimulationTest, ChecksExcuseOnlyInterferenceOnMoreThanFourAdjacentChannels) {
-  const auto run_interference = [](std::string_view channels) {
-    const std::string event = fmt::format(
-        R"({{ at_s = 5, action = "interfere", rect = [-9e3, -9e3, 9e3, 9e3], channels = {} }})",
-        channels);
-    return SimulatedMesh(build_scenario(event, kRevocation)).run_and_check();
-  };
   const Outcome jammed = run_interference("[0, 1, 2, 3, 4]");
   EXPECT_THAT(jammed.violations, IsEmpty());
   EXPECT_LT(jammed.report["readings"]["acked"], 20);
