@@ -7,7 +7,8 @@ CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
 # The black-box tests mostly wait for timers. With 16 workers, the longest test sets the duration.
 PYTEST := /usr/bin/python3 -m pytest --numprocesses $$((2 * $(JOBS))) --maxprocesses 16
 SANITIZED_BLACKBOX_TESTS := $(patsubst %,tests/blackbox/test_%.py,authority daemon local_socket \
-                              medium online_commands station_data station_http station_mqtt valves)
+                              medium online_commands serial_radio station_data station_http \
+                              station_mqtt valves)
 FUZZ_SECONDS := 300
 FOR_EACH_FUZZ_TARGET := targets=$$(build/fuzz/bin/fieldmesh_fuzz) && echo "$$targets" | \
                         xargs -P $(JOBS) -I TARGET
@@ -66,7 +67,7 @@ test-blackbox: build-tests build-firmware
 
 # No unit test reaches the command lines, the daemon's event loop or the station's servers.
 # Status 99 distinguishes a sanitizer report from the status 1 that some tests expect.
-test-blackbox-sanitize: build-sanitize
+test-blackbox-sanitize: build-sanitize build-firmware
 	ASAN_OPTIONS=exitcode=99 UBSAN_OPTIONS=exitcode=99 \
 	  FIELDMESH_BIN_DIR="$(CURDIR)/build/sanitize/bin" $(PYTEST) $(SANITIZED_BLACKBOX_TESTS)
 
