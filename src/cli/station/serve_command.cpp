@@ -1,6 +1,7 @@
 #include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sqlite3.h>
 
 #include <csignal>
 #include <future>
@@ -15,7 +16,6 @@ namespace fieldmesh::station {
 namespace {
 
 constexpr std::chrono::seconds kStopTimeout{2};
-/// By default each thread gets an arena, which keeps the memory of the thread's largest request.
 constexpr int kMallocArenaCount = 2;
 
 struct ServeOptions {
@@ -41,6 +41,14 @@ BrokerOptions load_broker_options(const ServeOptions& options) {
   return broker;
 }
 
+/// Call it before any thread starts or any database is opened. See journal/http-front-end.md.
+void configure_allocators() {
+  // By default each thread gets an arena, which keeps the memory of the thread's largest request.
+  ::mallopt(M_ARENA_MAX, kMallocArenaCount);
+  // These statistics take a global mutex for each allocation.
+  ::sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
+}
+
 /// Threads that start afterwards inherit the mask.
 sigset_t block_stop_signals() {
   sigset_t signals;
@@ -60,7 +68,7 @@ void print_url(const std::string& url, const AccessToken& token, const std::stri
 }
 
 void run_serve(const ServeOptions& options, const PumpDirectory& directory, Output& output) {
-  ::mallopt(M_ARENA_MAX, kMallocArenaCount);
+  configure_allocators();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("station"));
   StationContext station(directory,
                          options.site_list_path.value_or(directory.get_site_list_path()));
