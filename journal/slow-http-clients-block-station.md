@@ -12,3 +12,5 @@ client beyond 256 connections. Commands have their own thread.
 **Cost.** Up to 128 MiB of unsent responses.
 
 **Test.** `tests/blackbox/test_station_http_delays.py`.
+
+**Resolved** again by [the present front end](http-front-end.md), which replaces `ConnectionLoop`.

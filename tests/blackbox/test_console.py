@@ -129,7 +129,7 @@ def test_command_for_a_stopped_controller_is_shown_as_queued(browser, station, l
     browser.wait_for_text("#commands li", "Open for 20 min queued")
 
     local_mesh.start_nodes(LEAF)
-    browser.wait_for_text("#commands li", "Open for 20 min applied")
+    browser.wait_for_text("#commands li", "no effect: the controller restarted after the click")
     browser.click_element(get_row_selector(RELAY))
     assert browser.get_texts("#commands li") == []
 
@@ -146,6 +146,8 @@ def test_paused_or_stopped_station_is_reported(browser, station):
     assert browser.get_texts("#verdict") == ["Unknown"]
     browser.click_element(get_row_selector(RELAY))
     browser.click_element("#open-valve")
+    browser.wait_for_text("#valve-error", "was not sent")
+    browser.click_element("#close-valve")
     browser.wait_for_text("#valve-error", "may or may not have been sent")
 
 

@@ -3,6 +3,7 @@
 import signal
 import socket
 import threading
+import time
 from contextlib import suppress
 from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
 from unicodedata import normalize
@@ -134,6 +135,45 @@ def test_error_ends_once_its_command_is_shown_as_applied(console, station, butto
     assert console.get_texts("#valve-error, #block-failures") == []
 
 
+@pytest.mark.parametrize("button", ["#open-valve", "#open-block"])
+@pytest.mark.parametrize("fault", ["lost_reply", "held_request"])
+def test_open_after_an_unanswered_one_has_ended_is_no_retry(console, station, button, fault):
+    console.driver.execute_script(NETWORK_FAULT_SCRIPT, fault)
+    click_command(console, button)
+    wait_for_failure(console, "may or may not have been sent")
+    wait_until(lambda: is_valve_open(station.mesh) or fault == "held_request")
+    station.post_json(f"controllers/{RELAY}/valve", action="close")
+    console.wait_for_text("#commands li", "Close applied")
+    click_command(console, button)
+    wait_until(lambda: is_valve_open(station.mesh))
+    assert "was not repeated" not in console.driver.page_source
+
+
+@pytest.mark.parametrize("button", ["#open-valve", "#open-block"])
+def test_double_click_opens_once_and_another_duration_follows_it(console, station, button):
+    console.driver.execute_script(
+        """const button = document.querySelector(arguments[0]);
+           button.click();
+           button.click();
+           button.form.querySelector("[type=number]").value = 5;
+           button.click();""",
+        button,
+    )
+    console.wait_for_text("#commands li", "Open for 5 min applied")
+    assert [command["duration_s"] for command in station.get_valve_commands()] == [300, 1200]
+
+
+@pytest.mark.parametrize("button", ["#open-valve", "#open-block"])
+def test_delayed_open_yields_to_a_close_of_another_client(console, station, button):
+    console.driver.execute_script(HELD_OPENS_SCRIPT)
+    click_command(console, button)
+    wait_until(lambda: console.driver.execute_script("return heldOpens.length"))
+    station.post_json(f"controllers/{RELAY}/valve", action="close")
+    assert "version_conflict" in str(console.driver.execute_script("return heldOpens[0]()"))
+    wait_for_failure(console, "was not sent" if button == "#open-valve" else "“Open North”")
+    assert list_actions(station) == ["close"]
+
+
 def test_open_on_the_next_day_is_no_retry(console, station):
     console.driver.execute_script(NETWORK_FAULT_SCRIPT, "lost_reply")
     click_command(console, "#open-valve")
@@ -173,8 +213,8 @@ def test_open_that_arrives_after_a_later_close_never_runs(
     click_command(console, open_button)
     wait_for_failure(console, "may or may not have been sent")
     click_command(console, close_button)
-    wait_until(lambda: len(station.get_valve_commands()) == 2)
-    assert "id_conflict" in str(deliver_held_request(console))
+    wait_until(station.get_valve_commands)
+    assert "version_conflict" in str(deliver_held_request(console))
     assert "open" not in list_actions(station)
 
     click_command(console, open_button)
@@ -186,7 +226,7 @@ def test_close_of_all_withdraws_an_open_before_the_table_has_loaded(console, sta
     click_command(console, "#open-valve")
     wait_for_failure(console, "may or may not have been sent")
     (saved,) = console.driver.execute_script(
-        "return JSON.parse(sessionStorage['fieldmesh-unresolved-opens'])")
+        "return JSON.parse(sessionStorage['fieldmesh-opens'])")
     console.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": """
         const fetchResource = window.fetch;
         window.fetch = (url, options) =>
@@ -197,9 +237,9 @@ def test_close_of_all_withdraws_an_open_before_the_table_has_loaded(console, sta
     reply = console.driver.execute_script(
         """return import("./api.js").then(({ postJson }) =>
              postJson(arguments[0], arguments[1]).catch(({ code }) => code))""",
-        saved["path"], saved["request"] | {"id": saved["id"]},
+        saved["path"], saved["request"] | {"id": saved["id"], "if_version": saved["versionToken"]},
     )
-    assert reply == "id_conflict"
+    assert reply == "version_conflict"
     assert "open" not in list_actions(station)
 
 
@@ -231,10 +271,9 @@ def test_close_follows_an_open_across_a_station_pause(console, station):
 
 def test_delay_of_an_open_counts_towards_its_expiry(console, station):
     console.driver.execute_script(NETWORK_FAULT_SCRIPT, "held_request")
-    station.process.send_signal(signal.SIGSTOP)
     click_command(console, "#open-valve")
-    console.wait_for_text("#connection-error", "unreachable")  # After at least 6 s.
-    station.process.send_signal(signal.SIGCONT)
+    wait_for_failure(console, "may or may not have been sent")
+    time.sleep(6)
     command = deliver_held_request(console)
     assert command["expires_us"] - command["created_us"] < 295_000_000
 
@@ -294,19 +333,20 @@ def test_pending_command_does_not_disable_a_close(console, station):
 
 
 @pytest.mark.parametrize("kind", ["valve", "block"])
-def test_refused_click_does_not_settle_a_second_click_in_flight(console, station, local_mesh, kind):
-    console.driver.execute_script(HELD_OPENS_SCRIPT)
-    for _ in range(2):
-        click_command(console, f"#open-{kind}")
+def test_refused_retry_does_not_settle_an_attempt_in_flight(console, station, local_mesh, kind):
+    console.driver.execute_script(NETWORK_FAULT_SCRIPT, "held_request")
+    click_command(console, f"#open-{kind}")
+    wait_for_failure(console, "may or may not have been sent")
     local_mesh.stop_node(PUMP)
-    reply = console.driver.execute_script("return heldOpens[0]()")
-    assert reply["error"]["code"] == "not_connected"
+    click_command(console, f"#open-{kind}")
+    wait_for_failure(console, "may or may not have been sent: the pump’s fieldmeshd does not")
     local_mesh.start_nodes(PUMP)
-    wait_until(lambda: "node_down" not in station.get_alarms())
     click_command(console, f"#close-{kind}")
-    wait_until(lambda: len(station.get_valve_commands()) == 2)
-    assert "id_conflict" in str(console.driver.execute_script("return heldOpens[1]()"))
-    assert "open" not in list_actions(station)
+    wait_until(station.get_valve_commands)
+    deliver_held_request(console)
+    assert list_actions(station)[0] == "close"
+    states = [entry["state"] for entry in station.get_valve_commands() if entry["action"] == "open"]
+    assert states in ([], ["cancelled"]) and not is_valve_open(local_mesh)
 
 
 def test_refused_member_does_not_settle_an_earlier_attempt_in_flight(console, station):
@@ -324,8 +364,8 @@ def test_refused_member_does_not_settle_an_earlier_attempt_in_flight(console, st
     click_command(console, "#open-block")
     wait_for_failure(console, "failed for 1 valve")
     click_command(console, "#close-block")
-    wait_until(lambda: len(station.get_valve_commands()) == 2)
-    assert "id_conflict" in str(deliver_held_request(console))
+    wait_until(station.get_valve_commands)
+    assert "version_conflict" in str(deliver_held_request(console))
 
 
 @pytest.mark.parametrize("button", ["#close-valve", "#close-block", "#close-all"])
@@ -396,3 +436,21 @@ def test_block_names_fold_by_the_case_folding_of_unicode(browser, station):
     expected_keys = [normalize("NFKD", letter).casefold() for letter in letters]
     # Only the equivalence classes must agree: Cherokee letters fold to upper case.
     assert len(set(keys)) == len(set(expected_keys)) == len(set(zip(keys, expected_keys)))
+
+
+def test_late_outcome_and_observation_time_are_shown(console, station):
+    station.post_json(f"controllers/{RELAY}/valve", action="open", duration_s=600)
+    console.wait_for_text("#commands li", "Open for 10 min applied")
+    console.wait_for_text("#valve-observed", " s ago")
+    console.driver.execute_script(
+        """const sendRequest = window.fetch;
+           window.fetch = async (url, options) => {
+             const body = await (await sendRequest(url, options)).json();
+             for (const command of body.commands || []) {
+               Object.assign(command, { state: "unknown", late_outcome: "applied" });
+             }
+             return Response.json(body);
+           };"""
+    )
+    console.wait_for_text("#commands li", "has since reported that it was applied")
+    assert console.get_texts("#commands .badge") == ["applied"]

@@ -75,11 +75,20 @@ async function fetchJson(path, options = {}, timeoutMs = READ_TIMEOUT_MS) {
 /** @type {Promise<string> | undefined} */
 let tokenPrompt;
 
-/** @param {string} errorMessage Concurrent requests share the first one's prompt. */
-function requestToken(errorMessage) {
+/**
+ * Concurrent requests share the first one's prompt. Throws if the user cancels.
+ * @param {string} errorMessage
+ */
+async function requestToken(errorMessage) {
   tokenPrompt =
     tokenPrompt || promptForToken(errorMessage).finally(() => (tokenPrompt = undefined));
-  return tokenPrompt;
+  const token = await tokenPrompt;
+  if (!token) throw new ApiError({ code: "unauthorized", message: "it needs the station token" });
+  return token;
+}
+
+export async function requireToken() {
+  return loadToken() || requestToken("");
 }
 
 /**
@@ -89,8 +98,7 @@ function requestToken(errorMessage) {
  */
 export async function postJson(path, parameters) {
   const body = JSON.stringify(parameters);
-  let token = loadToken() || (await requestToken(""));
-  while (token) {
+  for (let token = await requireToken(); ;) {
     // A proxy may use Authorization for its login, and may change Host.
     const headers = {
       "Fieldmesh-Token": token, "Fieldmesh-Origin": location.origin,
@@ -103,7 +111,6 @@ export async function postJson(path, parameters) {
     }
     token = await requestToken("The station refused that token.");
   }
-  throw new ApiError({ code: "unauthorized", message: "it needs the station token" });
 }
 
 /** @returns {Promise<import("./types").Status>} */
@@ -141,6 +148,23 @@ export async function fetchControllers(signal) {
  */
 export async function fetchValveCommands(controllerId) {
   return (await fetchJson(`controllers/${controllerId}/valve`)).commands;
+}
+
+/**
+ * Reads the present state of the valves that `command` addresses.
+ * @param {import("./types").Command} command
+ * @returns {Promise<import("./types").ValveStatus>}
+ */
+export async function fetchValveStatus({ path, request, controllerIds }) {
+  const query = "block" in request ? `?block=${encodeURIComponent(request.block)}` : "";
+  const { valve_state, valves, version_token } = await fetchJson(path + query);
+  /** @type {{controller: number, valve_state?: import("./types").ValveState}[]} */
+  const members = valves || [{ controller: controllerIds[0], valve_state }];
+  return {
+    versionToken: valves ? version_token : valve_state.version_token,
+    positions: new Map(members.flatMap(({ controller, valve_state: state }) =>
+      (state ? [[controller, state.position]] : []))),
+  };
 }
 
 /**

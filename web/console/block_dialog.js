@@ -7,7 +7,7 @@ import { CommandFailure } from "./command_failure.js";
 import { addClickListener, addSubmitListener, renderItems, setText, setTextById } from "./dom.js";
 import { formatCount, formatName, formatNumber } from "./format.js";
 import { describeFailure, sendValveCommand } from "./valve_commands.js";
-import { COMMAND_TONES, describeValve } from "./valves.js";
+import { CANCEL_REASONS, COMMAND_TONES, describeValve, getOutcome } from "./valves.js";
 
 /** @typedef {import("./types").Controller} Controller */
 /** @typedef {import("./types").GroupMember} GroupMember */
@@ -48,7 +48,7 @@ function describeOutcome({ command, error, assigned_pump }, controller, isTableN
   const latest = controller && controller.valve;
   if (!controller || !command || !latest) return { label: "Waiting…", tone: "neutral" };
   const position = describeValve(controller.valve_state);
-  const isClosed = latest.action === "close" && latest.state === "applied" &&
+  const isClosed = latest.action === "close" && getOutcome(latest) === "applied" &&
     controller.valve_state.position === "closed";
   if (command.action === "close" && isTableNewer && isClosed) {
     return { ...position, isConfirmed: true };
@@ -56,7 +56,9 @@ function describeOutcome({ command, error, assigned_pump }, controller, isTableN
   if (latest.message_id !== command.message_id || ["queued", "stored"].includes(latest.state)) {
     return position;
   }
-  if (latest.state === "applied") return { ...position, isConfirmed: true };
+  if (getOutcome(latest) === "applied") return { ...position, isConfirmed: true };
+  const { reason } = latest;
+  if (reason) return { label: `No effect: ${CANCEL_REASONS[reason]}`, tone: "warning" };
   return { label: `Command ${latest.state}`, tone: COMMAND_TONES[latest.state] };
 }
 
@@ -171,11 +173,10 @@ export class BlockDialog {
     this.renderOutcomes();
     this.renderFailures();
     try {
-      const { isRetry, ...result } =
-        await sendValveCommand({ path: "valves", request, controllerIds });
+      const result = await sendValveCommand({ path: "valves", request, controllerIds });
       Object.assign(command, result, { title, status: "" });
       if (command === this.lastCommand) this.isTableNewer = false;
-      if (isRetry && command.valves.some((valve) => valve.command && valve.command.duplicate)) {
+      if (command.valves.some((valve) => valve.command && valve.command.duplicate)) {
         command.status = "The first attempt had been sent, and was not repeated.";
       }
       recordIncompleteResult(failure, title, command);

@@ -1,5 +1,7 @@
 // Decides when the failure of a valve command no longer needs to be shown.
 
+import { getOutcome } from "./valves.js";
+
 /** @typedef {import("./types").Controller} Controller */
 
 /** An error that vanished at once could not be read. */
@@ -48,10 +50,10 @@ export class CommandFailure {
   isFulfilled(controller) {
     if (!controller || !controller.valve) return false;
     const { request } = this;
-    const { message_id, action, duration_s, state, late_outcome, updated_us } = controller.valve;
+    const { message_id, action, duration_s, state, updated_us } = controller.valve;
     if (updated_us < this.issuedUs) return false;
     if (request.action === "cancel") return state === "cancelled";
-    return (late_outcome || state) === "applied" && action === request.action &&
+    return getOutcome(controller.valve) === "applied" && action === request.action &&
       message_id !== this.earlierMessageIds.get(controller.id) &&
       (request.action !== "open" || duration_s === request.duration_s);
   }

@@ -7,17 +7,20 @@ import { addClickListener, addSubmitListener, renderItems, setText, setTextById 
 import { formatAge, formatDuration, formatError, formatName, formatPayload, formatTime }
   from "./format.js";
 import { describeFailure, sendValveCommand } from "./valve_commands.js";
-import { COMMAND_TONES, describeValve } from "./valves.js";
+import { CANCEL_REASONS, COMMAND_TONES, describeValve, getOutcome } from "./valves.js";
 
 /** @typedef {import("./types").ValveCommand} ValveCommand */
 
 const READING_COUNT = 5;
 
 /** @param {ValveCommand} command */
-function describeState({ action, state, closed_by, expires_us, updated_us }) {
+function describeState(command) {
+  const { action, state, reason, closed_by, late_outcome, expires_us, updated_us } = command;
   if (closed_by === "duration") return "The valve closed when the time was up.";
   if (closed_by === "restart") return "The valve closed when the controller restarted.";
   if (closed_by === "failsafe") return "The valve closed because a close might have been lost.";
+  if (late_outcome) return "The controller has since reported that it was applied.";
+  if (reason) return `It had no effect: ${CANCEL_REASONS[reason]}.`;
   if (action === "close" && state === "queued") return "No answer yet. The pump keeps trying.";
   return {
     queued: `No answer yet. It has no effect if it arrives after ${formatTime(expires_us)}.`,
@@ -36,18 +39,19 @@ function describeState({ action, state, closed_by, expires_us, updated_us }) {
  * @param {number} nowUs
  */
 function renderCommands(commands, nowUs) {
-  const latestApplied = commands.find(({ state }) => state === "applied");
+  const latestApplied = commands.find((command) => getOutcome(command) === "applied");
   getElement("cancel-commands", HTMLElement).hidden =
     !commands.some(({ state }) => state === "queued");
   renderItems("commands", commands, "message_id", ([action, state, description], command) => {
     const isOpen = command.action === "open";
+    const outcome = getOutcome(command);
     setText(action, isOpen ? `Open for ${formatDuration(command.duration_s)}` : "Close");
     if (["queued", "stored"].includes(command.state) && nowUs > command.expires_us) {
       setText(state, "overdue", "critical");
-    } else if (command.closed_by || (command.state === "applied" && command !== latestApplied)) {
+    } else if (command.closed_by || (outcome === "applied" && command !== latestApplied)) {
       setText(state, isOpen ? "ended" : "applied", "neutral");
     } else {
-      setText(state, command.state, COMMAND_TONES[command.state]);
+      setText(state, outcome, COMMAND_TONES[outcome]);
     }
     setText(description, `Sent ${formatTime(command.created_us)}. ${describeState(command)}`);
   });
@@ -99,7 +103,7 @@ export class DetailPanel {
     this.hasDeparted = false;
     this.requestSequence = 0;
     this.renderedSequence = 0;
-    /** @type {Map<number, {progress: string, failure: CommandFailure}>} By controller. */
+    /** @type {Map<number, {progress: string, isDuplicate?: boolean, failure: CommandFailure}>} */
     this.notices = new Map();
 
     const duration = getElement("duration", HTMLInputElement);
@@ -120,6 +124,9 @@ export class DetailPanel {
     for (const [id, notice] of this.notices) {
       const controller = this.findController(id);
       notice.failure.clearIfResolved(() => controller);
+      if (notice.isDuplicate && controller && controller.valve_state.position === "closed") {
+        notice.progress = "";
+      }
     }
     this.renderNotices();
     if (this.selectedId) this.refreshPanel();
@@ -169,13 +176,17 @@ export class DetailPanel {
         setTextById("detail-summary", `This pump no longer lists id ${this.selectedId}.`);
       }
       setTextById("valve-state", "Unknown", "warning");
+      setTextById("valve-observed", "");
       this.refreshAssignment();
       return;
     }
     setTextById("detail-name", formatName(controller));
     setTextById("detail-summary", formatSummary(controller, this.nowUs));
     const { label, tone } = describeValve(controller.valve_state);
+    const { observed_us } = controller.valve_state;
     setTextById("valve-state", label, tone);
+    setTextById("valve-observed", observed_us === null
+      ? "Position not observed" : `Position observed ${formatAge(observed_us, this.nowUs)}`);
     this.refreshHistory();
   }
 
@@ -224,10 +235,10 @@ export class DetailPanel {
     this.notices.set(id, notice);
     this.renderNotices();
     try {
-      const { isRetry, duplicate } =
+      const { duplicate } =
         await sendValveCommand({ path: `controllers/${id}/valve`, request, controllerIds: [id] });
-      notice.progress =
-        isRetry && duplicate ? `${subject} had been sent, and was not repeated.` : "";
+      const progress = duplicate ? `${subject} had been sent, and was not repeated.` : "";
+      Object.assign(notice, { progress, isDuplicate: duplicate });
     } catch (error) {
       notice.progress = "";
       failure.recordError(`${subject} ${describeFailure(error)}.`);

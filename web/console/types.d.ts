@@ -39,7 +39,7 @@ export interface Controller extends Site {
   replaced_ids: number[];
   diagnostics: Diagnostics | null;
   valve: Pick<ValveCommand, "message_id" | "action" | "duration_s" | "state" | "late_outcome"
-    | "updated_us"> | null;
+    | "reason" | "updated_us"> | null;
   valve_state: ValveState;
   block: string;
   spare: boolean;
@@ -94,29 +94,46 @@ export interface Command {
   request: ValveRequest | GroupRequest;
   /** The valves that the command is expected to reach. */
   controllerIds: number[];
-  /** Set on an open that a close or a cancel has followed. */
-  isWithdrawn?: boolean;
-  /** The browser's time of an open's last attempt. */
-  sentAtMs?: number;
-  /** The number of an open's attempts that the pump may have stored, or may still store. */
-  attemptCount?: number;
-  /** Set on an open that has an outcome for each valve, while another attempt may still arrive. */
-  isAnswered?: boolean;
 }
 
-export type CommandResult = Partial<GroupResult> & { duplicate?: boolean };
+export interface Click extends Command {
+  expiresAtMs: number;
+  /** Until this time, an equal open is a double click. */
+  repeatsUntilMs: number;
+  reply?: Promise<CommandResult>;
+  /** Set if a close or a cancel has followed. */
+  isWithdrawn?: boolean;
+}
+
+export interface UnresolvedOpen extends Command {
+  id: string;
+  versionToken: string;
+  /** On the browser's wall clock. */
+  retriesUntilMs: number;
+}
+
+export type CommandResult = Partial<GroupResult & ValveCommand>;
+
+export interface ValveStatus {
+  versionToken: string;
+  positions: Map<number, ValveState["position"]>;
+}
 
 export interface ValveState {
   position: "closed" | "open" | "opening" | "closing" | "unknown";
   closes_us: number | null;
   overdue: boolean;
+  observed_us: number | null;
 }
 
-export interface GroupMember {
+export interface MemberResult {
   controller: number;
-  site: string;
   command?: ValveCommand;
   error?: { code: string; message: string };
+}
+
+export interface GroupMember extends MemberResult {
+  site: string;
   assigned_pump?: number;
 }
 
@@ -133,6 +150,7 @@ export interface ValveCommand {
   duration_s: number;
   state: "queued" | "stored" | "applied" | "expired" | "refused" | "cancelled" | "duplicate"
     | "unknown";
+  reason: "withdrawn" | "version_conflict" | "controller_restart" | "other_pump" | null;
   late_outcome: "applied" | null;
   closed_by: "duration" | "restart" | "failsafe" | null;
   created_us: number;

@@ -1,97 +1,70 @@
 // Valve commands keep the order of their clicks and run at most once, although requests can be
-// delayed, overtake each other, and end without a reply.
+// delayed, overtake each other, and end without a reply. An open carries a version token, so it has
+// no effect after any later command. A close or a cancel carries none, so nothing can prevent it.
 
-import { ApiError, hasErrorCode, isRefusal, postJson } from "./api.js";
+import { ApiError, fetchValveStatus, hasErrorCode, isRefusal, postJson, requireToken }
+  from "./api.js";
 import { formatError } from "./format.js";
 
 /** @typedef {import("./types").Command} Command */
 /** @typedef {import("./types").CommandResult} CommandResult */
-/** @typedef {Command & {id: string}} IdentifiedCommand */
+/** @typedef {import("./types").UnresolvedOpen} UnresolvedOpen */
+/** @typedef {import("./types").Click} Click */
 
-const REPEAT_INTERVAL_MS = 2000;
+const DOUBLE_CLICK_INTERVAL_MS = 2000;
 const EXPIRY_S = 300;
 /** After this time and its duration, an equal open is a new command, not a retry. */
 const RETRY_WINDOW_S = 3600;
-const STORAGE_KEY = "fieldmesh-unresolved-opens";
-/** Joins the id of a group's command to a controller's id (docs/valves.md, Blocks). */
-const MEMBER_ID_SEPARATOR = "\x1f";
-/** With these, the station would also refuse an open for the same valves. */
-const INVALID_TARGET_CODES =
-  ["unknown_block", "unknown_controller", "invalid_destination", "destination_revoked"];
+const STORAGE_KEY = "fieldmesh-opens";
+const STATES_WITHOUT_EFFECT = ["expired", "refused", "cancelled", "duplicate"];
 
 let clockOffsetUs = 0;
-let lastCommand = { key: "", id: "", repeatsUntilMs: 0 };
-/** @type {Set<Command & {reply: Promise<unknown>}>} */
-const pendingStops = new Set();
+/** @type {Click[]} Those in progress or just answered, newest first. */
+let recentClicks = [];
 
 /** @param {number} timeUs The station's time in a response that has just arrived. */
 export function recordStationTime(timeUs) {
   clockOffsetUs = timeUs - performance.now() * 1000;
 }
 
-/** @returns {IdentifiedCommand[]} The opens that the pump may have stored, or may still store. */
+/** @returns {UnresolvedOpen[]} The opens that the pump may have stored, or may still store. */
 function loadUnresolvedOpens() {
-  return JSON.parse(sessionStorage.getItem(STORAGE_KEY) || "[]");
+  /** @type {UnresolvedOpen[]} */
+  const opens = JSON.parse(sessionStorage.getItem(STORAGE_KEY) || "[]");
+  return opens.filter(({ retriesUntilMs }) => Date.now() < retriesUntilMs);
 }
 
-/**
- * @param {IdentifiedCommand} open
- * @param {boolean} isUnresolved
- */
-function saveOpenState(open, isUnresolved) {
-  const others = loadUnresolvedOpens().filter(({ id }) => id !== open.id);
-  sessionStorage.setItem(STORAGE_KEY, JSON.stringify(isUnresolved ? [...others, open] : others));
+/** @param {UnresolvedOpen[]} opens */
+function saveUnresolvedOpens(opens) {
+  sessionStorage.setItem(STORAGE_KEY, JSON.stringify(opens));
 }
 
-/** @param {IdentifiedCommand} open */
-function findUnresolvedOpen(open) {
-  return loadUnresolvedOpens().find(({ id }) => id === open.id);
-}
-
-/** @param {IdentifiedCommand} open */
-function countAttempts(open) {
-  const saved = findUnresolvedOpen(open);
-  return saved ? saved.attemptCount || 1 : 0;
-}
-
-/**
- * A refusal ends only its own attempt. `open` stays unresolved while another may be stored.
- * @param {IdentifiedCommand} open
- * @param {{isAnswered?: boolean}} changes
- */
-function recordRefusal(open, changes = {}) {
-  const attemptCount = countAttempts(open) - 1;
-  saveOpenState({ ...open, ...findUnresolvedOpen(open), ...changes, attemptCount },
-    attemptCount > 0);
+/** @param {UnresolvedOpen} open */
+function forgetOpen(open) {
+  saveUnresolvedOpens(loadUnresolvedOpens().filter(({ id }) => id !== open.id));
 }
 
 function generateId() {
   return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
 
-/** @param {Command} command */
-function getCommandKey({ path, request }) {
-  return JSON.stringify([path, request]);
+/**
+ * @param {Command} left
+ * @param {Command} right
+ */
+function isEqualCommand(left, right) {
+  return left.path === right.path && JSON.stringify(left.request) === JSON.stringify(right.request);
 }
 
 /**
- * A stop of all valves has no `controllerIds` until the controller table has loaded.
- * @param {Command} open
- * @param {Command} stop
+ * A command for all valves has no `controllerIds` until the controller table has loaded.
+ * @param {Command} left
+ * @param {Command} right
  */
-function hasCommonValve(open, stop) {
-  const ids = new Set(open.controllerIds);
-  return "all" in stop.request || stop.controllerIds.some((id) => ids.has(id));
-}
-
-function createSupersededError() {
-  return new ApiError({ code: "superseded", message: "a later command has withdrawn it" });
-}
-
-/** @param {Command} open */
-function isRetryable({ request, isWithdrawn, isAnswered, sentAtMs = 0 }) {
-  return request.action === "open" && !isWithdrawn && !isAnswered &&
-    Date.now() - sentAtMs < (RETRY_WINDOW_S + request.duration_s) * 1000;
+function hasCommonValve(left, right) {
+  const ids = new Set(left.controllerIds);
+  return "all" in left.request || "all" in right.request ||
+    right.controllerIds.some((id) => ids.has(id));
 }
 
 /** @param {CommandResult} result */
@@ -100,26 +73,43 @@ function listMemberErrors({ valves = [] }) {
 }
 
 /**
+ * Returns true if the result of a retry shows that its open neither runs nor can run any more.
+ * @param {import("./types").MemberResult[]} members
+ * @param {import("./types").ValveStatus} status Read before the retry.
+ */
+function hasOpenEnded(members, status) {
+  return members.every(({ controller, command, error }) => {
+    const isClosed = status.positions.get(controller) === "closed";
+    if (error) return error.code === "version_conflict" ? isClosed : isOutcome(error);
+    return !command || (command.duplicate &&
+      (isClosed || command.closed_by || STATES_WITHOUT_EFFECT.includes(command.state)));
+  });
+}
+
+/** @param {{code: string, message: string}} error Of a retry, which a stored id would prevent. */
+function isOutcome(error) {
+  return isRefusal(new ApiError(error)) && error.code !== "not_connected";
+}
+
+/**
  * The expiry is absolute, so that it also counts a delay in the network.
- * @param {IdentifiedCommand} open
+ * @param {UnresolvedOpen} open
+ * @param {Click} click
  * @returns {Promise<CommandResult>}
  */
-async function postOpen(open) {
-  const deadlineMs = performance.now() + EXPIRY_S * 1000;
-  const expires_us = Math.floor(clockOffsetUs + deadlineMs * 1000);
-  const body = { ...open.request, id: open.id };
-  await Promise.allSettled(
-    [...pendingStops].filter((stop) => hasCommonValve(open, stop)).map(({ reply }) => reply));
-  const getExpiryS = () => Math.floor((deadlineMs - performance.now()) / 1000);
+async function postOpen({ path, request, id, versionToken }, click) {
+  const getExpiryS = () => Math.floor((click.expiresAtMs - performance.now()) / 1000);
   /** @param {unknown} error A pump whose clock was set back refuses current absolute times. */
   const isPremature = (error) => hasErrorCode(error, "expired") && getExpiryS() > 0;
   /** @param {object} expiry */
   const postUnlessWithdrawn = (expiry) => {
-    const saved = findUnresolvedOpen(open);
-    if (saved && saved.isWithdrawn) throw createSupersededError();
-    return postJson(open.path, { ...body, ...expiry });
+    if (click.isWithdrawn) {
+      throw new ApiError({ code: "superseded", message: "a later command has withdrawn it" });
+    }
+    return postJson(path, { ...request, id, if_version: versionToken, ...expiry });
   };
   try {
+    const expires_us = Math.floor(clockOffsetUs + click.expiresAtMs * 1000);
     const result = await postUnlessWithdrawn({ expires_us });
     if (!listMemberErrors(result).some(isPremature)) return result;
   } catch (error) {
@@ -129,102 +119,99 @@ async function postOpen(open) {
 }
 
 /**
- * @param {IdentifiedCommand} open
- * @param {boolean} isRetry
+ * @param {UnresolvedOpen} open
+ * @param {Click} click
+ * @returns {Promise<CommandResult | null>} Null if `open` has ended, so that `click` is a new one.
  */
-async function sendOpen(open, isRetry) {
-  saveOpenState({ ...open, sentAtMs: Date.now(), attemptCount: countAttempts(open) + 1 }, true);
+async function retryOpen(open, click) {
+  const status = await fetchValveStatus(click);
+  const [controller] = open.controllerIds;
   try {
-    const result = await postOpen(open);
-    const errors = listMemberErrors(result);
-    if (errors.length === 0) {
-      saveOpenState(open, false);
-    } else if (errors.every(isRefusal)) {
-      // The pump answers a stored id as a duplicate, so its own refusal is an outcome.
-      recordRefusal(open, { isAnswered: errors.every(({ code }) => code !== "not_connected") });
-    }
-    return result;
+    const result = await postOpen(open, click);
+    /** @type {import("./types").MemberResult[]} */
+    const members = result.valves ||
+      [{ controller, command: /** @type {import("./types").ValveCommand} */ (result) }];
+    if (members.every(({ error }) => !error || isOutcome(error))) forgetOpen(open);
+    return hasOpenEnded(members, status) ? null : result;
   } catch (error) {
-    if (hasErrorCode(error, "id_conflict")) {
-      saveOpenState(open, false);
-      throw createSupersededError();
-    }
-    if (!isRefusal(error)) throw error;
-    const isOnlyAttempt = countAttempts(open) === 1;
-    recordRefusal(open);
-    if (isOnlyAttempt || !isRetry) throw error;
-    throw new ApiError({ code: "unconfirmed", message: formatError(error) });
+    if (!hasErrorCode(error, "version_conflict")) throw error;
+    forgetOpen(open);
+    if ([...status.positions.values()].every((position) => position === "closed")) return null;
+    throw error;
   }
 }
 
 /**
- * Sends the action of `stop` under the id of `open`. The pump stores one command for an id, so
- * afterwards `open` is either stored already or never will be.
- * @param {IdentifiedCommand} open
- * @param {Command} stop
- * @returns {Promise<boolean>} True if the pump has stored `open` for some valve.
- */
-async function reserveOpenId(open, stop) {
-  const isMember = "block" in open.request && !("block" in stop.request || "all" in stop.request);
-  const { action } = stop.request;
-  const block = "block" in open.request && !isMember ? open.request.block : undefined;
-  const id = isMember ? `${open.id}${MEMBER_ID_SEPARATOR}${stop.controllerIds[0]}` : open.id;
-  const errors = await postJson(isMember ? stop.path : open.path, { action, block, id })
-    .then(listMemberErrors, (error) => [error]);
-  const finalCodes = ["id_conflict", ...INVALID_TARGET_CODES];
-  const failure = errors.find((error) => !finalCodes.some((code) => hasErrorCode(error, code)));
-  if (failure) throw new ApiError({ code: "unconfirmed", message: formatError(failure) });
-  if (!isMember) saveOpenState(open, false);
-  return errors.some((error) => hasErrorCode(error, "id_conflict"));
-}
-
-/**
- * A close or a cancel waits for nothing, and is repeated if an earlier open may have overtaken it.
- * Each has a new id: as a duplicate, it would miss an open that another client has sent since.
- * @param {Command} stop
+ * An open keeps its id and its version token until its outcome is known, even across a reload.
+ * @param {Click} click
+ * @param {number} durationS
  * @returns {Promise<CommandResult>}
  */
-async function sendStop(stop) {
-  const opens = loadUnresolvedOpens().filter((open) => hasCommonValve(open, stop));
-  // An equal open after this is a new command, not a retry.
-  for (const open of opens) saveOpenState({ ...open, isWithdrawn: true }, true);
-  const reply = Promise.all([
-    postJson(stop.path, { ...stop.request, id: generateId() }),
-    ...opens.map((open) => reserveOpenId(open, stop)),
-  ]).then(([result, ...isStored]) => (isStored.includes(true)
-    ? postJson(stop.path, { ...stop.request, id: generateId() }) : result));
-  const entry = { ...stop, reply };
-  pendingStops.add(entry);
+async function sendOpen(click, durationS) {
+  const earlier = loadUnresolvedOpens().find((open) => isEqualCommand(open, click));
+  const retryResult = earlier && await retryOpen(earlier, click).catch((error) => {
+    // A refusal of the retry says nothing about the first attempt.
+    throw new ApiError({ code: "unconfirmed", message: formatError(error) });
+  });
+  if (retryResult) return retryResult;
+
+  const { path, request, controllerIds } = click;
+  await requireToken(); // The prompt must not age the version token.
+  const { versionToken } = await fetchValveStatus(click).catch((error) => {
+    throw new ApiError({ code: "not_sent", message: formatError(error) });
+  });
+  const retriesUntilMs = Date.now() + (RETRY_WINDOW_S + durationS) * 1000;
+  const open = { path, request, controllerIds, id: generateId(), versionToken, retriesUntilMs };
+  saveUnresolvedOpens([...loadUnresolvedOpens(), open]);
   try {
-    return await reply;
-  } finally {
-    pendingStops.delete(entry);
+    const result = await postOpen(open, click);
+    if (listMemberErrors(result).every(isRefusal)) forgetOpen(open);
+    return result;
+  } catch (error) {
+    if (isRefusal(error)) forgetOpen(open);
+    throw error;
   }
 }
 
 /**
- * The pump deduplicates by id. An open keeps its id if it is repeated at once, as by a double
- * click, and until its outcome is known, even across a reload.
+ * An open waits for the earlier commands of its valves, and a close or a cancel for nothing. Each
+ * of those has a new id: as a duplicate, it would miss an open that another client has sent since.
+ * @param {Click} click
+ * @param {Click[]} earlierClicks
+ * @returns {Promise<CommandResult>}
+ */
+async function executeClick(click, earlierClicks) {
+  const { path, request } = click;
+  if (request.action === "open") await Promise.allSettled(earlierClicks.map(({ reply }) => reply));
+  else earlierClicks.forEach((earlier) => (earlier.isWithdrawn = true));
+  // After another command, an equal open is a new one, not a retry.
+  saveUnresolvedOpens(loadUnresolvedOpens()
+    .filter((open) => isEqualCommand(open, click) || !hasCommonValve(open, click)));
+  return request.action === "open"
+    ? sendOpen(click, request.duration_s) : postJson(path, { ...request, id: generateId() });
+}
+
+/**
+ * A double click on an open has the result of its first click.
  * @param {Command} command
- * @returns {Promise<CommandResult & {isRetry: boolean}>}
+ * @returns {Promise<CommandResult>}
  */
 export async function sendValveCommand(command) {
-  const key = getCommandKey(command);
-  const firstAttempt =
-    loadUnresolvedOpens().find((open) => isRetryable(open) && getCommandKey(open) === key);
-  const isRepeat = key === lastCommand.key && performance.now() <= lastCommand.repeatsUntilMs;
-  const isDoubleClick = isRepeat && lastCommand.repeatsUntilMs === Infinity;
-  const newId = isRepeat ? lastCommand.id : generateId();
-  const id = firstAttempt ? firstAttempt.id : newId;
-  const current = { key, id, repeatsUntilMs: Infinity };
-  lastCommand = current;
-  try {
-    const result = await (command.request.action === "open"
-      ? sendOpen({ ...command, id }, Boolean(firstAttempt)) : sendStop(command));
-    return { ...result, isRetry: Boolean(firstAttempt) && !isDoubleClick };
-  } finally {
-    current.repeatsUntilMs = performance.now() + REPEAT_INTERVAL_MS;
-  }
+  const nowMs = performance.now();
+  recentClicks = recentClicks.filter(({ repeatsUntilMs }) => nowMs <= repeatsUntilMs);
+  const earlierClicks = recentClicks.filter((earlier) => hasCommonValve(earlier, command));
+  const [last] = earlierClicks;
+  if (command.request.action === "open" && last && last.reply && !last.isWithdrawn &&
+    isEqualCommand(last, command)) return last.reply;
+
+  /** @type {Click} */
+  const click = { ...command, expiresAtMs: nowMs + EXPIRY_S * 1000, repeatsUntilMs: Infinity };
+  recentClicks.unshift(click);
+  click.reply = executeClick(click, earlierClicks);
+  const isSuccess = await click.reply.then(
+    (result) => listMemberErrors(result).length === 0, () => false);
+  click.repeatsUntilMs = isSuccess ? performance.now() + DOUBLE_CLICK_INTERVAL_MS : 0;
+  return click.reply;
 }
 
 /**

@@ -10,6 +10,18 @@ export const COMMAND_TONES = {
   cancelled: "neutral", duplicate: "warning", unknown: "critical",
 };
 
+export const CANCEL_REASONS = {
+  withdrawn: "it was withdrawn",
+  version_conflict: "the valve changed after the click",
+  controller_restart: "the controller restarted after the click",
+  other_pump: "another pump has operated the valve",
+};
+
+/** @param {Pick<import("./types").ValveCommand, "state" | "late_outcome">} command */
+export function getOutcome({ state, late_outcome }) {
+  return late_outcome || state;
+}
+
 const POSITION_LABELS = {
   closed: "Closed", open: "Open", opening: "Opening…", closing: "Closing…", unknown: "Unknown",
 };
