@@ -1,5 +1,8 @@
 #include "station/command_mark.h"
 
+#include <map>
+#include <set>
+
 namespace fieldmesh::station {
 namespace {
 
@@ -11,12 +14,40 @@ StreamId query_command_stream(const Database& database, std::uint64_t position) 
 }  // namespace
 
 CommandMark query_command_mark(const Database& database) {
-  const auto position = database.query_integer<std::uint64_t>("SELECT max(position) FROM commands");
-  return {position, query_command_stream(database, position),
-          database.query_integer<std::uint64_t>("SELECT pruned_failure_count + (SELECT count(*) "
-                                                "FROM commands WHERE state = ?) FROM inbox_pruning",
-                                                MessageState::kFailed),
-          database.query_integer<std::uint64_t>("SELECT count(*) FROM controllers")};
+  return update_newest_command(
+      database,
+      {.failed_count = database.query_integer<std::uint64_t>(
+           "SELECT pruned_failure_count + (SELECT count(*) FROM commands WHERE state = ?) "
+           "FROM inbox_pruning",
+           MessageState::kFailed),
+       .controller_count =
+           database.query_integer<std::uint64_t>("SELECT count(*) FROM controllers")});
+}
+
+CommandMark add_batch_counts(const Database& database, CommandMark mark, const PumpBatch& batch) {
+  std::set<NodeId> controller_ids;
+  for (const ControllerRow& row : batch.controllers) {
+    if (controller_ids.insert(row.id).second &&
+        !database.query_integer<bool>("SELECT 1 FROM controllers WHERE id = ?", row.id)) {
+      ++mark.controller_count;
+    }
+  }
+  std::map<std::pair<NodeId, MessageId>, MessageState> states;
+  for (const Command& command : batch.commands)
+    states[{command.destination, command.id}] = command.state;
+  for (const auto& [key, state] : states) {
+    if (state == MessageState::kFailed) ++mark.failed_count;
+    mark.failed_count -= database.query_integer<std::uint64_t>(
+        "SELECT state = ? FROM commands WHERE destination = ? AND stream = ? AND sequence = ?",
+        MessageState::kFailed, key.first, key.second.stream, key.second.sequence);
+  }
+  return mark;
+}
+
+CommandMark update_newest_command(const Database& database, CommandMark mark) {
+  mark.position = database.query_integer<std::uint64_t>("SELECT max(position) FROM commands");
+  mark.stream = query_command_stream(database, mark.position);
+  return mark;
 }
 
 bool contains_command_mark(const Database& database, const CommandMark& mark) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pump/pump_store.h"
 #include "station/database.h"
 
 namespace fieldmesh::station {
@@ -17,6 +18,10 @@ struct CommandMark {
 };
 
 CommandMark query_command_mark(const Database& database);
+/// Returns `mark` with the counts that committing `batch` will give, in time proportional to it.
+CommandMark add_batch_counts(const Database& database, CommandMark mark, const PumpBatch& batch);
+/// Returns `mark` with the position and the stream of the newest command.
+CommandMark update_newest_command(const Database& database, CommandMark mark);
 /// True if `database` has had `mark`, now or earlier. A zero `mark.stream` matches any.
 bool contains_command_mark(const Database& database, const CommandMark& mark);
 

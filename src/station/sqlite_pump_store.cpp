@@ -107,6 +107,9 @@ SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintm
           "(SELECT last_pruned_cursor FROM inbox_pruning))")) {}
 
 bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
+  std::optional<CommandMark> next_mark;
+  if (const auto mark = std::exchange(command_mark_, std::nullopt))
+    try_store_access([&] { next_mark = add_batch_counts(database_, *mark, batch); });
   std::optional<std::size_t> uncertain_count_before;
   try {
     if (std::ranges::any_of(batch.messages, is_reading)) check_available_space();
@@ -164,11 +167,18 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   has_failed_ = false;
   disk_loss_log_.handle_commit();
   pending_range_.reset();
+  command_mark_ = next_mark;
   has_command_change_ |= !batch.commands.empty();
   for (const ControllerRow& row : batch.controllers)
     has_command_change_ |= written_controller_ids_.insert(row.id).second;
   if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
   return true;
+}
+
+CommandMark SqlitePumpStore::query_command_mark() {
+  command_mark_ = command_mark_ ? update_newest_command(database_, *command_mark_)
+                                : station::query_command_mark(database_);
+  return *command_mark_;
 }
 
 void SqlitePumpStore::rewrite_header() {

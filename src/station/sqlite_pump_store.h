@@ -58,7 +58,8 @@ class SqlitePumpStore final : public PumpStore {
   /// Whether this boot has committed its range, and a controller's row.
   bool has_cursor_range() const { return !pending_range_; }
   bool has_written_controllers() const { return !written_controller_ids_.empty(); }
-  CommandMark query_command_mark() const { return station::query_command_mark(database_); }
+  /// Counts the rows only at first, and after a failure.
+  CommandMark query_command_mark();
   bool contains_command_mark(const CommandMark& mark) const {
     return station::contains_command_mark(database_, mark);
   }
@@ -100,6 +101,8 @@ class SqlitePumpStore final : public PumpStore {
   /// The range of this boot, until it is committed.
   std::optional<client::CursorRange> pending_range_;
   bool has_command_change_ = true;
+  /// Each commit keeps its counts current.
+  std::optional<CommandMark> command_mark_;
   std::set<NodeId> written_controller_ids_;
   std::string commit_error_;
   bool has_failed_ = false;
