@@ -205,6 +205,9 @@ CREATE TABLE refills (
 -- The failed commands that are pruned. A pruned command's request id moves to cancel_requests, with
 -- the destination 0.
 ALTER TABLE inbox_pruning ADD COLUMN pruned_failure_count INTEGER NOT NULL DEFAULT 0;
+
+-- A status now usually gives a valve command its outcome before the report does.
+CREATE INDEX valve_changes_by_command ON valve_changes (destination, stream, sequence);
 )sql";
 
 /// The script at index N migrates version N to version N + 1.

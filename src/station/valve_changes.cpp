@@ -26,6 +26,16 @@ void record_valve_changes(Database& database, const PumpBatch& batch, InboxCurso
   }
 }
 
+bool is_report_redundant(const Database& database, const ValveReport& report,
+                         const Command& command) {
+  return report.outcome == ValveOutcome::kApplied &&
+         make_valve_status(command).state == ValveCommandState::kApplied &&
+         database.query_integer<bool>(
+             "SELECT EXISTS (SELECT 1 FROM valve_changes WHERE destination = ? AND stream = ? AND "
+             "sequence = ?)",
+             command.destination, command.id.stream, command.id.sequence);
+}
+
 std::vector<ValveChange> query_valve_changes(const Database& database, std::uint64_t after_serial,
                                              InboxCursor first, InboxCursor last,
                                              std::size_t max_count) {

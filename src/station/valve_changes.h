@@ -1,4 +1,4 @@
-// The outcomes of valve commands that no message in the inbox reports, such as a cancellation.
+// The outcomes of valve commands that no message in the inbox has brought, such as a cancellation.
 #pragma once
 
 #include "pump/pump_store.h"
@@ -17,6 +17,10 @@ struct ValveChange {
 
 /// Call it before the commands of `batch` are written. `last_cursor` excludes its messages.
 void record_valve_changes(Database& database, const PumpBatch& batch, InboxCursor last_cursor);
+
+/// True if a change has already shown what `report` says about `command`.
+bool is_report_redundant(const Database& database, const ValveReport& report,
+                         const Command& command);
 
 /// Returns the first `max_count` changes after `after_serial` whose `after_cursor` is from `first`
 /// to `last`, in order.

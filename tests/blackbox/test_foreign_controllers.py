@@ -5,7 +5,6 @@ import time
 
 import pytest
 import test_moves
-from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import LEAF, PUMP, RELAY, wait_until
 from test_moves import OLD_PUMP, ROSTER
 
@@ -15,30 +14,33 @@ provisioned_network = test_moves.provisioned_network
 SUMMARY_DELAY_S = 5
 
 
-@pytest.mark.parametrize(
-    "has_site_list",
-    [True, pytest.param(False, marks=mark_known_issue("a summary alone may be outdated"))],
-)
+def test_open_for_another_pumps_controller_expires_without_a_site_list(local_mesh):
+    """A limit: a summary alone may be outdated, so the controller may yet be this pump's."""
+    local_mesh.start_nodes(PUMP, RELAY, LEAF, OLD_PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    wait_until(lambda: [RELAY, OLD_PUMP] in pump.call_method("heard_devices")["devices"])
+    command = pump.call_method("valve_open", controller=RELAY, duration_s=600, expiry_s=2)
+    pump.call_method("await", destination=RELAY, message_id=command["message_id"])
+    status = pump.call_method("valve_status", controller=RELAY)
+    assert status["commands"][0]["state"] == "expired"
+    assert status["valve_state"]["position"] == "unknown"
+    assert not local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
+
+
 def test_commands_fail_once_the_other_pump_reports_the_controller(
-    local_mesh, run_fieldmesh, run_on_node, has_site_list
+    local_mesh, run_fieldmesh, run_on_node
 ):
     def list_states():
         commands = pump.call_method("valve_status", controller=RELAY)["commands"]
         return [command["state"] for command in commands]
 
-    if has_site_list:
-        local_mesh.get_data_directory(PUMP).mkdir()
-        shutil.copy("identities/sites.json", local_mesh.get_data_directory(PUMP))
+    local_mesh.get_data_directory(PUMP).mkdir()
+    shutil.copy("identities/sites.json", local_mesh.get_data_directory(PUMP))
     local_mesh.start_nodes(PUMP)
     pump = local_mesh.connect_client(PUMP)
     message_id = pump.send_message(b"misdirected", RELAY)
     pump.call_method("valve_open", controller=RELAY, duration_s=600)
     local_mesh.start_nodes(RELAY, LEAF, OLD_PUMP)
-    if not has_site_list:
-        wait_until(lambda: [RELAY, OLD_PUMP] in pump.call_method("heard_devices")["devices"])
-        time.sleep(SUMMARY_DELAY_S)
-        if list_states() == ["queued"]:
-            raise KnownIssueError("the open stays queued")
     wait_until(lambda: list_states() == ["refused"], timeout_s=50)
     result = pump.call_method("await", destination=RELAY, message_id=message_id)
     assert result == {"state": "failed", "delivery": "none"}

@@ -102,8 +102,8 @@ def test_dead_pump_lends_its_controllers_and_gets_them_back(local_mesh, run_fiel
     run_on_node(RELAY, "send", "back", "--wait")
     readings = local_mesh.connect_client(OLD_PUMP).read_inbox()
     assert b"back" in readings and b"queued" not in readings
-    status = run_on_node(OLD_PUMP, "valve", "status", RELAY).stdout
-    assert f"Valve {RELAY}: closed." in status and "fail-safe" in status
+    assert f"Valve {RELAY}: closed." in run_on_node(OLD_PUMP, "valve", "status", RELAY).stdout
+    wait_until(lambda: "fail-safe" in run_on_node(OLD_PUMP, "valve", "status", RELAY).stdout)
     run_on_node(PUMP, "valve", "close", RELAY, expected_status=2)
     open_valve(run_on_node, OLD_PUMP)
 

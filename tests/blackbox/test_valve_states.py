@@ -1,20 +1,36 @@
-"""Request ids and command states across restarts and restores of the daemons."""
+"""Versions, request ids and command states across restarts and restores of the daemons."""
 
-import os
 import shutil
 import signal
-import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from local_mesh import PUMP, RELAY, wait_until
 
 
-def get_command_state(pump, command):
+def get_command(pump, command):
     status = pump.call_method(
         "valve_status", controller=command["controller"], message_id=command["message_id"]
     )
-    return status["commands"][0]["state"]
+    return status["commands"][0]
+
+
+def get_command_state(pump, command):
+    return get_command(pump, command)["state"]
+
+
+def get_valve_state(pump):
+    return pump.call_method("valve_status", controller=RELAY)["valve_state"]
+
+
+def send_open(pump, **parameters):
+    return pump.call_method("valve_open", controller=RELAY, duration_s=3600, **parameters)
+
+
+def await_outcome(pump, command):
+    wait_until(lambda: get_command_state(pump, command) != "queued")
+    return get_command(pump, command)
 
 
 def test_retried_cancel_has_no_effect_across_a_restart(local_mesh):
@@ -61,112 +77,105 @@ def keep_directory(backup, directory):
 
 
 @pytest.mark.parametrize(
-    ("restore_backup", "expected_state"),
+    "restore_backup",
     [
-        (replace_directory, "unknown"),
-        (overwrite_directory, "unknown"),
-        (overwrite_changed_files, "unknown"),
-        (overwrite_flash, "unknown"),
-        (keep_directory, "applied"),
+        replace_directory,
+        overwrite_directory,
+        overwrite_changed_files,
+        overwrite_flash,
+        keep_directory,
     ],
 )
-def test_open_that_a_restored_controller_may_have_run_is_not_repeated(
-    local_mesh, tmp_path, restore_backup, expected_state
-):
+def test_open_from_before_a_boot_is_cancelled_on_any_disk(local_mesh, tmp_path, restore_backup):
     local_mesh.start_nodes(PUMP, RELAY)
     pump = local_mesh.connect_client(PUMP)
-    close = pump.call_method("valve_close", controller=RELAY)
-    wait_until(lambda: get_command_state(pump, close) == "applied")
+    await_outcome(pump, pump.call_method("valve_close", controller=RELAY))
     directory = local_mesh.get_data_directory(RELAY)
     shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock"))
-    first_open = pump.call_method("valve_open", controller=RELAY, duration_s=3600)
-    wait_until(lambda: get_command_state(pump, first_open) == "applied")
-    # A kill before the daemon has recorded this opening would count as a restore.
-    assert local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
+    assert await_outcome(pump, send_open(pump))["state"] == "applied"
 
     local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
-    command = pump.call_method("valve_open", controller=RELAY, duration_s=3600)
+    command = send_open(pump)
     local_mesh.stop_node(RELAY)
     restore_backup(tmp_path / "backup", directory)
     local_mesh.start_nodes(RELAY)
 
-    wait_until(lambda: get_command_state(pump, command) not in ("queued", "stored"))
-    assert get_command_state(pump, command) == expected_state
-    is_open = local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
-    assert is_open == (expected_state == "applied")
+    outcome = await_outcome(pump, command)
+    assert (outcome["state"], outcome["reason"]) == ("cancelled", "controller_restart")
+    assert not local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
 
 
-def run_or_skip(*command):
-    if subprocess.run(command, check=False).returncode != 0:
-        pytest.skip(f"{command[0]} is not available to this user")
-
-
-def transmit_open_to_stopped_controller(local_mesh):
+def test_open_with_a_version_runs_once_across_a_lost_pump_disk(local_mesh):
     local_mesh.start_nodes(PUMP, RELAY)
-    pump = local_mesh.connect_client(PUMP)
-    close = pump.call_method("valve_close", controller=RELAY)
-    wait_until(lambda: get_command_state(pump, close) == "applied")
+    pump, controller = local_mesh.connect_client(PUMP), local_mesh.connect_client(RELAY)
+    version = wait_until(lambda: get_valve_state(pump)["version"])
+    assert version == controller.call_method("valve_state")["version"]
+    assert abs(get_valve_state(pump)["observed_us"] / 1e6 - time.time()) < 130
+    first = await_outcome(pump, send_open(pump, if_version=version))
+    assert (first["state"], first["if_version"]) == ("applied", version)
+    pump.write_request("valve_open", controller=RELAY, duration_s=3600, if_version=version)
+    assert pump.read_object()["error"]["code"] == "version_conflict"
+
     local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
-    command = pump.call_method("valve_open", controller=RELAY, duration_s=3600)
-    local_mesh.stop_node(RELAY)
-    return command
-
-
-def assert_final_open_state(local_mesh, command, expected_state):
-    pump = local_mesh.connect_client(PUMP)
-    wait_until(lambda: get_command_state(pump, command) not in ("queued", "stored"))
-    assert get_command_state(pump, command) == expected_state
-    is_open = local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
-    assert is_open == (expected_state == "applied")
-
-
-@pytest.mark.parametrize(
-    ("setup_command", "expected_state"),
-    [("true", "applied"), ("mount -t tmpfs none /sys/fs", "unknown")],
-)
-def test_open_runs_in_a_new_mount_namespace_only_with_the_same_superblock_id(
-    local_mesh, tmp_path, setup_command, expected_state
-):
-    namespace = ("unshare", "--map-root-user", "--mount", "sh", "-c")
-    run_or_skip(*namespace, setup_command)
-    device_number = tmp_path.stat().st_dev
-    device = Path(f"/sys/dev/block/{os.major(device_number)}:{os.minor(device_number)}").resolve()
-    if not any(Path("/sys/fs").glob(f"*/{device.name}")):
-        expected_state = "unknown"
-    command = transmit_open_to_stopped_controller(local_mesh)
-    local_mesh.nodes[RELAY] = local_mesh.start_process(
-        *namespace, f'{setup_command} && exec "$@"', "sh", *local_mesh.get_daemon_command(RELAY)
-    )
-    assert_final_open_state(local_mesh, command, expected_state)
-
-
-def test_open_that_may_have_run_before_an_image_was_mounted_is_not_repeated(local_mesh, tmp_path):
-    directory = local_mesh.get_data_directory(RELAY)
-    directory.mkdir()
-    run_or_skip("mkfs.ext4", "-q", tmp_path / "disk", "16M")
-    run_or_skip("mount", "-o", "loop", tmp_path / "disk", directory)
-    local_mesh.resources.callback(subprocess.run, ["umount", directory], check=False)
-    (directory / "lost+found").rmdir()
-    command = transmit_open_to_stopped_controller(local_mesh)
-    subprocess.run(["sync", "--file-system", directory], check=True)
-    subprocess.run(["umount", directory], check=True)
-    shutil.copyfile(tmp_path / "disk", tmp_path / "image")
-    subprocess.run(["mount", "-o", "loop", tmp_path / "image", directory], check=True)
-    local_mesh.start_nodes(RELAY)
-    assert_final_open_state(local_mesh, command, "unknown")
-
-
-def test_database_copy_from_before_the_first_contact_cancels_no_applied_open(local_mesh, tmp_path):
+    local_mesh.stop_node(PUMP)
+    shutil.rmtree(local_mesh.get_data_directory(PUMP))
     local_mesh.start_nodes(PUMP)
-    command = local_mesh.connect_client(PUMP).call_method(
-        "valve_open", controller=RELAY, duration_s=3600
-    )
+    pump = local_mesh.connect_client(PUMP)
+    retry = send_open(pump, if_version=version)
+    local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)
+    controller.send_message(b"reading")
+    outcome = await_outcome(pump, retry)
+    assert (outcome["state"], outcome["reason"]) == ("cancelled", "version_conflict")
+
+
+def test_token_serves_before_the_first_contact_and_once(local_mesh):
+    local_mesh.start_nodes(RELAY, PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    pump.call_method("valve_close", controller=RELAY)
+    wait_until(lambda: local_mesh.get_status(RELAY)["uptime_s"] > 1)
+    for read_token in (lambda: get_valve_state(pump), lambda: pump.call_method("version_token")):
+        condition = {"if_version": read_token()["version_token"]}
+        assert await_outcome(pump, send_open(pump, **condition))["state"] == "applied"
+        pump.write_request("valve_open", controller=RELAY, duration_s=3600, **condition)
+        assert pump.read_object()["error"]["code"] == "version_conflict"
+
+
+def test_malformed_version_is_refused(local_mesh):
+    local_mesh.start_nodes(PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    token = get_valve_state(pump)["version_token"]
+    for value in ("", "1", "x" + token, token + "9" * 30, "@" * 100_000, 7):
+        pump.write_request("valve_open", controller=RELAY, duration_s=60, if_version=value)
+        assert pump.read_object()["error"]["code"] == "bad_request"
+    pump.write_request("valve_close", controller=RELAY, if_version=token)
+    assert pump.read_object()["error"]["code"] == "bad_request"
+    assert pump.call_method("status")["queued_message_count"] == 0
+
+
+def test_cancel_with_a_message_id_withdraws_only_that_command(local_mesh):
+    local_mesh.start_nodes(PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    first, second = send_open(pump), send_open(pump)
+    result = pump.call_method("valve_cancel", controller=RELAY, message_id=first["message_id"])
+    assert [(item["state"], item["reason"]) for item in result["commands"]] == [
+        ("cancelled", "withdrawn")
+    ]
+    assert get_command_state(pump, second) == "queued"
+
+
+def test_open_in_a_database_copy_from_before_the_first_contact_gets_a_late_outcome(
+    local_mesh, tmp_path
+):
+    local_mesh.start_nodes(RELAY)
+    wait_until(lambda: local_mesh.get_status(RELAY)["uptime_s"] > 1)
+    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    local_mesh.start_nodes(PUMP)
+    command = send_open(local_mesh.connect_client(PUMP))
     directory = local_mesh.get_data_directory(PUMP)
     shutil.copytree(directory, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock"))
-    local_mesh.start_nodes(RELAY)
-    pump = local_mesh.connect_client(PUMP)
-    wait_until(lambda: get_command_state(pump, command) == "applied")
-    local_mesh.stop_node(RELAY)
+    local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)
+    assert await_outcome(local_mesh.connect_client(PUMP), command)["state"] == "applied"
+    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
     local_mesh.stop_node(PUMP)
     for path in (tmp_path / "copy").glob("station.db*"):
         shutil.copy(path, directory)
@@ -174,4 +183,11 @@ def test_database_copy_from_before_the_first_contact_cancels_no_applied_open(loc
 
     pump = local_mesh.connect_client(PUMP)
     pump.call_method("valve_cancel", controller=RELAY)
-    assert get_command_state(pump, command) == "queued"
+    assert get_command_state(pump, command) == "unknown"
+    assert get_valve_state(pump)["position"] == "unknown"
+    pump.call_method("confirm_restore")
+    local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)
+    local_mesh.connect_client(RELAY).send_message(b"reading")
+    assert wait_until(lambda: get_command(pump, command)["late_outcome"]) == "applied"
+    wait_until(lambda: get_valve_state(pump)["position"] == "closed")
+    assert get_command_state(pump, command) == "unknown"

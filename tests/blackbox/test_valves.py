@@ -59,13 +59,11 @@ def test_valve_opens_and_closes_on_command(device, run_on_node):
 
 
 def test_retry_after_a_lost_reply_finds_the_stored_command(local_mesh, run_on_node):
-    local_mesh.start_nodes(PUMP)
+    local_mesh.start_nodes(PUMP, RELAY)
+    run_on_node(RELAY, "send", "reading", "--wait")
     client = local_mesh.connect_client(PUMP)
     client.connection.shutdown(socket.SHUT_RD)  # The pump cannot write the reply.
     client.write_request("valve_open", controller=RELAY, duration_s=3600, request_id="a")
-    observer = local_mesh.connect_client(PUMP)
-    wait_until(lambda: observer.call_method("valve_status", controller=RELAY)["commands"])
-    local_mesh.start_nodes(RELAY)
     controller = local_mesh.connect_client(RELAY)
     wait_until(lambda: controller.call_method("valve_state")["open"])
     local_mesh.stop_node(PUMP)
@@ -122,23 +120,24 @@ def test_expired_open_has_no_effect_and_blocks_nothing(device, local_mesh, run_o
 
 
 def test_queued_open_expires_when_the_pump_restarts(device, local_mesh, run_on_node):
-    local_mesh.stop_node(RELAY)
+    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
     run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--expiry=1h")
     local_mesh.stop_node(PUMP)
-    local_mesh.start_nodes(PUMP, RELAY)
+    local_mesh.start_nodes(PUMP)
+    local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)
     wait_until(lambda: get_last_command(run_on_node)["state"] == "expired")
     assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
 
 
-def test_close_overtakes_an_unread_inbox(local_mesh, run_on_node):
+def test_unread_inbox_delays_no_valve_command(local_mesh, run_on_node):
     local_mesh.start_nodes(PUMP, RELAY)
     pump, controller = local_mesh.connect_client(PUMP), local_mesh.connect_client(RELAY)
-    pump.call_method("valve_open", controller=RELAY, duration_s=3600)
     for _ in range(200):
         pump.send_message(bytes(200), RELAY)
-    wait_until(lambda: controller.call_method("valve_state")["open"])
-    run_on_node(PUMP, "valve", "close", RELAY, "--wait")
-    assert not controller.call_method("valve_state")["open"]
+    wait_until(lambda: controller.call_method("status")["last_inbox_cursor"] >= 119)
+    for action in (("open", "--duration=1h"), ("close",)):
+        run_on_node(PUMP, "valve", *action, RELAY, "--wait")
+        assert controller.call_method("valve_state")["open"] == (action[0] == "open")
     assert pump.call_method("status")["queued_message_count"] > 0
 
 
@@ -190,12 +189,12 @@ def test_command_for_a_foreign_controller_is_refused(station, local_mesh, run_on
     assert local_mesh.get_status(PUMP)["queued_message_count"] == 0
 
 
-def test_cancel_empties_the_queue_across_a_restart(local_mesh, run_on_node):
+def test_restart_ends_an_open_for_an_unheard_controller(local_mesh, run_on_node):
     local_mesh.start_nodes(PUMP)
     local_mesh.connect_client(PUMP).call_method("valve_open", controller=99, duration_s=60)
     local_mesh.stop_node(PUMP)
     local_mesh.start_nodes(PUMP)
-    assert "open for 60 s: unknown" in run_on_node(PUMP, "valve", "cancel", 99).stdout
+    assert "open for 60 s: unknown" in run_on_node(PUMP, "valve", "status", 99).stdout
     assert local_mesh.get_status(PUMP)["queued_message_count"] == 0
 
 

@@ -4,6 +4,7 @@
 #include "core/transport/device_report.h"
 #include "core/transport/session_handshake.h"
 #include "core/transport/stream_control.h"
+#include "core/valve/valve_segment.h"
 #include "fuzz/fuzz_target.h"
 #include "mesh/node_device.h"
 
@@ -54,6 +55,8 @@ void run_wire_input(ByteView input) {
   check_round_trip(input, parse_stream_control, encode_stream_control);
   check_round_trip(input, parse_ping_reply, encode_ping_reply);
   check_round_trip(input, parse_valve_command, encode_valve_command);
+  check_round_trip(input, parse_valve_request, encode_valve_request);
+  check_round_trip(input, parse_status_payload, encode_status_payload);
   check_round_trip(input, parse_valve_report, encode_valve_report);
 }
 

@@ -284,13 +284,15 @@ void MqttSession::append_events(const Database& database, std::vector<StoredMess
   for (StoredMessage& stored : batch) {
     append_changes_before(stored.message.cursor);
     bound_send_time(database, *sites, stored);
-    events_.push_back({stored.message.cursor, loaded_change_serial_, encode_event(stored, *sites)});
+    events_.push_back(
+        {stored.message.cursor, loaded_change_serial_, encode_event(database, stored, *sites)});
     loaded_cursor_ = stored.message.cursor;
   }
   append_changes_before(InboxCursor{UINT64_MAX});
 }
 
-std::optional<MqttMessage> MqttSession::encode_event(const StoredMessage& stored,
+std::optional<MqttMessage> MqttSession::encode_event(const Database& database,
+                                                     const StoredMessage& stored,
                                                      const SiteIndex& sites) const {
   const InboxMessage& message = stored.message;
   const std::string device = fmt::to_string(message.source);
@@ -302,6 +304,7 @@ std::optional<MqttMessage> MqttSession::encode_event(const StoredMessage& stored
   if (!report) return std::nullopt;
   const auto command =
       station_.directory.open_store().find_command(message.source, report->command_id);
+  if (command && is_report_redundant(database, *report, *command)) return std::nullopt;
   return make_event(
       device, "valve",
       command ? encode_valve_status(*command) : encode_unknown_command(stored, *report));

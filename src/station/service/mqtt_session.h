@@ -56,7 +56,7 @@ class MqttSession {
   void handle_event_refusal(const std::string& reason);
   void load_events();
   void append_events(const Database& database, std::vector<StoredMessage>& batch, InboxCursor last);
-  std::optional<MqttMessage> encode_event(const StoredMessage& stored,
+  std::optional<MqttMessage> encode_event(const Database& database, const StoredMessage& stored,
                                           const SiteIndex& sites) const;
   void publish_queued_messages();
   bool can_publish_event() const;
