@@ -194,7 +194,7 @@ def test_restart_ends_an_open_for_an_unheard_controller(local_mesh, run_on_node)
     local_mesh.connect_client(PUMP).call_method("valve_open", controller=99, duration_s=60)
     local_mesh.stop_node(PUMP)
     local_mesh.start_nodes(PUMP)
-    assert "open for 60 s: unknown" in run_on_node(PUMP, "valve", "status", 99).stdout
+    wait_until(lambda: "open for 60 s: unknown" in run_on_node(PUMP, "valve", "status", 99).stdout)
     assert local_mesh.get_status(PUMP)["queued_message_count"] == 0
 
 
