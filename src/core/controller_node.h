@@ -29,22 +29,10 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   }
   /// Neighbours prefer a relay with a solar panel to one that would drain its battery.
   void set_solar(bool is_solar) { get_power_supply().is_solar = is_solar; }
-  /// A host whose flash can be copied calls it before run_timers(). `id` must stay the same across
-  /// restarts and change with each restore.
-  void set_disk_copy_id(std::uint32_t id) { get_transport().set_disk_copy_id(id); }
-  /// Until set_disk_copy_id(), that of the flash's previous boot.
-  std::uint32_t get_disk_copy_id() const { return get_transport().get_disk_copy_id(); }
-  /// True once a pump has named readings from another disk of this controller.
-  bool has_orphan_ranges() { return get_transport().has_orphan_ranges(); }
-  /// True once a pump has shown, in this boot, that the flash is a replacement or was rolled back.
-  bool has_lost_history() const { return get_transport().has_lost_history(); }
   /// A host with storage beside the flash saves it after each change.
   HighWaterMark get_high_water_mark() const {
     return get_transport().get_store().get_high_water_mark();
   }
-  /// True if the flash lacked messages before the constructor's `mark`. It may then also lack other
-  /// recent records, as a restored one does.
-  bool has_lost_tail() const { return get_transport().get_store().has_lost_tail(); }
   /// Returns when the valve closes by itself, or nullopt if it is closed.
   std::optional<Instant> get_valve_close_time() const {
     return get_transport().get_valve().get_close_time();

@@ -107,8 +107,8 @@ inline constexpr std::uint32_t kMaxSearchedBreakCount = 3;
 inline constexpr Duration kMinPathRefreshSpread = 15s;
 /// Spreads the backlog of the controllers that regain their routes at the same instant.
 inline constexpr Duration kMaxResumeSpread = 2s;
-/// Audits of former pumps, each of which takes a handshake. Any insider can forge a BootTag.
-inline constexpr RateLimit kAuditRate{16, 2min};
+/// Sessions with former pumps, each of which takes a handshake. Any insider can forge a BootTag.
+inline constexpr RateLimit kSecondarySessionRate{16, 2min};
 /// Leaves the CPU to received frames between two steps of a page erase.
 inline constexpr Duration kMessageMaintenanceInterval = 20ms;
 

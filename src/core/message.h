@@ -44,7 +44,7 @@ enum class MessageKind : std::uint8_t {
   kApplication = 0,
   kValve = 1,
   /// Only in a pump's inbox: an application message that may have been sent before earlier ones in
-  /// the inbox. It is from a replaced or restored disk, or a revoked pump had acknowledged it.
+  /// the inbox. See docs/transport.md#unordered-readings.
   kUnordered = 2,
 };
 

@@ -15,7 +15,6 @@ class ControllerRole final : public NodeRole {
  public:
   ControllerRole(const RoleContext& context, TagArchiveFile tag_archive, bool is_solar)
       : clock_(context.platform.clock),
-        directory_(context.directory),
         identity_pump_id_(context.identity.pump_id),
         mark_file_(context.directory.get_high_water_mark_path()),
         tag_archive_(std::move(tag_archive)),
@@ -25,13 +24,6 @@ class ControllerRole final : public NodeRole {
         range_file_(context.directory.get_cursor_range_path(),
                     node_.get_status().last_inbox_cursor) {
     node_.set_solar(is_solar);
-    // An image with another copy id has replaced the one of the previous boot, perhaps in place.
-    const bool is_replaced =
-        node_.has_lost_tail() ||
-        node_.get_disk_copy_id() !=
-            directory_.read_copy_id(initial_cursor_, /*is_flash_replaced=*/false);
-    if (!is_replaced) return;
-    node_.set_disk_copy_id(directory_.read_copy_id(initial_cursor_, /*is_flash_replaced=*/true));
   }
 
   Node& get_node() override { return node_; }
@@ -44,9 +36,6 @@ class ControllerRole final : public NodeRole {
   void release_inbox(InboxCursor cursor) override { archive_.release_messages(cursor); }
   void archive_inbox() override {
     mark_file_.save_mark(node_.get_high_water_mark());
-    const std::optional<Instant> close_time = node_.get_valve_close_time();
-    if (close_time && std::exchange(recorded_close_time_, close_time) != close_time)
-      directory_.record_opening(node_.get_status().last_inbox_cursor);
     range_file_.retry_save(clock_.get_time());
     tag_archive_.retry_save(clock_.get_time());
     archive_.archive_messages(clock_.get_time());
@@ -95,17 +84,12 @@ class ControllerRole final : public NodeRole {
   }
 
   Clock& clock_;
-  DataDirectory& directory_;
   NodeId identity_pump_id_;
   HighWaterMarkFile mark_file_;
   TagArchiveFile tag_archive_;
   ControllerNode node_;
   InboxArchive archive_;
   CursorRangeFile range_file_;
-  /// The end of the inbox when this boot began.
-  InboxCursor initial_cursor_ = node_.get_status().last_inbox_cursor;
-  /// That of the opening which `directory_` has recorded last.
-  std::optional<Instant> recorded_close_time_;
 };
 
 }  // namespace

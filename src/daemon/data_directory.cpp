@@ -4,10 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include <sstream>
-
 #include "client/protocol_json.h"
-#include "core/base/mix_bits.h"
 #include "host/json_document.h"
 #include "station/token_file.h"
 
@@ -226,41 +223,6 @@ Result<> DataDirectory::write_anchor(bool is_unconfirmed, bool is_final) {
       fs::remove(entry.path(), ignored_error);
   }
   return {};
-}
-
-// Each opening changes the anchor, so any restore to an earlier time must write it. A crash between
-// the two files, or a power loss that takes one, only makes the next start look like a restore.
-void DataDirectory::record_opening(InboxCursor inbox_end) {
-  const std::string cursor = std::to_string(to_underlying(inbox_end));
-  log_failure(write_file_atomically(get_anchor_path(), cursor, {.sync = false}).and_then([&] {
-    return write_file_atomically(
-        get_opening_path(),
-        fmt::format("{} {} {}", cursor, read_change_time_ns(get_anchor_path()).value_or(0),
-                    copy_seed_),
-        {.sync = false});
-  }));
-}
-
-std::uint32_t DataDirectory::read_copy_id(InboxCursor inbox_end, bool is_flash_replaced) {
-  std::uint64_t opening_cursor = 0;
-  std::int64_t recorded_time_ns = 0;
-  std::istringstream(read_file(get_opening_path()).value_or("")) >> opening_cursor >>
-      recorded_time_ns >> copy_seed_;
-  const std::optional<std::int64_t> anchor_time_ns = read_change_time_ns(get_anchor_path());
-  if (is_flash_replaced || opening_cursor > to_underlying(inbox_end) ||
-      anchor_time_ns != recorded_time_ns) {
-    copy_seed_ = mix_bits(copy_seed_ + anchor_time_ns.value_or(0));
-    record_opening(inbox_end);
-    log_failure(sync_file(get_anchor_path())
-                    .and_then([&] { return sync_file(get_opening_path()); })
-                    .and_then([&] { return sync_directory(path_); }));
-  }
-  // A new file can reuse an inode number, and some file systems store no birth time.
-  struct statx flash {};
-  ::statx(AT_FDCWD, get_flash_path().c_str(), 0, STATX_INO | STATX_BTIME, &flash);
-  std::uint64_t hash = mix_bits(flash.stx_ino);
-  hash = mix_bits(hash + flash.stx_btime.tv_sec * std::nano::den + flash.stx_btime.tv_nsec);
-  return static_cast<std::uint32_t>(mix_bits(hash + copy_seed_));
 }
 
 fs::path DataDirectory::get_anchor_path() const {

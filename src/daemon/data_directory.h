@@ -71,13 +71,6 @@ class DataDirectory {
     return write_anchor(/*is_unconfirmed=*/false, /*is_final=*/false);
   }
 
-  /// Returns a value that restarts keep, and that changes if the directory is copied or overwritten
-  /// or the flash image is replaced. So does a flash whose `inbox_end` is before the last opening,
-  /// and `is_flash_replaced`. Requires a controller's directory with a flash image.
-  std::uint32_t read_copy_id(InboxCursor inbox_end, bool is_flash_replaced);
-  /// A controller's valve has opened, and its flash holds the messages up to `inbox_end`.
-  void record_opening(InboxCursor inbox_end);
-
   /// The stores have had this epoch, unless is_restored().
   Epoch get_epoch() const { return manifest_.epoch; }
 
@@ -99,7 +92,7 @@ class DataDirectory {
 
   std::filesystem::path get_manifest_path() const { return path_ / "node.json"; }
   std::filesystem::path get_anchor_path() const;
-  std::filesystem::path get_opening_path() const { return path_ / "last_opening"; }
+
   /// Stands in for an anchor that node.json has no space for. Its name has that file's change time.
   std::filesystem::path get_unsaved_anchor_path() const;
   bool has_original_anchor() const;
@@ -123,8 +116,6 @@ class DataDirectory {
   };
   std::optional<RunInterval> unanchored_run_;
   bool is_pump_ = false;
-  /// Part of read_copy_id(). It changes with each restore that keeps the inode of the flash image.
-  std::uint64_t copy_seed_ = 0;
   std::uint64_t last_anchor_serial_ = 0;
   Epoch anchor_epoch_{};
   Instant next_anchor_at_{};

@@ -159,7 +159,7 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
 }
 
 Segment CommandSender::seal_request(const ControllerRecord& record) const {
-  return context_.seal_control(record.keys, {.request = make_request(record)});
+  return context_.seal_control(record.keys, {.stream_request = make_request(record)});
 }
 
 void CommandSender::send_segment(const Segment& segment) const {

@@ -4,10 +4,11 @@
 #include <vector>
 
 #include "core/epoch/state_floor.h"
+#include "core/transport/device_report.h"
 #include "core/transport/session_handshake.h"
 #include "pump/clone_detector.h"
-#include "pump/loss_account.h"
 #include "pump/pump_store.h"
+#include "pump/reading_state.h"
 #include "pump/valve_observation.h"
 
 namespace fieldmesh {
@@ -16,12 +17,7 @@ namespace fieldmesh {
 struct ControllerRecord {
   SessionKeys keys;
   std::uint16_t highest_counter = 0;
-  /// The id of the next message to store, and of the last ordered one stored.
-  MessageId position;
-  MessageId last_stored;
-  StreamBounds open_bounds;
-  /// See SessionOffer::opened_at.
-  PumpTime opened_at{};
+  ReadingState readings;
   /// The controller's position in the last command stream that this disk opened.
   MessageId command_position;
 
@@ -31,17 +27,12 @@ struct ControllerRecord {
   Epoch epoch{};
   StateDigest state_digest{};
 
-  /// The time from which that of the message at `position` is expanded, and its clock's origin.
-  Uptime position_time{};
-  PumpTime clock_origin{};
   /// The latest one. Its `boot_id` is 0 if there is none.
   DeviceReport report;
   PumpTime reported_at{};
   CloneDetector clones;
   /// When the CloneDetector last saw two devices.
   PumpTime cloned_at{};
-  /// Stored messages that the StreamBounds do not cover: those before a skip, and backfilled ones.
-  MessageRangeSet stored_ranges;
 
   DiskGeneration disk_generation{};
   /// False from a restore until the next handshake. `keys` must not be used meanwhile.
@@ -52,16 +43,8 @@ struct ControllerRecord {
   /// The only cause of `is_valve_in_doubt` is a boot of the pump, which may have been a rollback.
   bool is_doubt_from_boot = false;
 
-  /// No status has arrived in this session, so the controller may only be auditing a former pump.
-  bool is_backfill_only = false;
-  /// The controller's disks that `position` and `last_stored` are from.
-  DiskId position_disk_id{};
-  DiskId last_stored_disk_id{};
-  /// Not before the start of the boot that sent `last_stored`.
-  PumpTime last_stored_origin{};
-  /// The messages that are stored as MessageKind::kUnordered.
-  MessageRangeSet unordered_ranges;
-  LossAccount losses;
+  /// No status has arrived in this session, so it may be a SecondarySession.
+  bool is_secondary = false;
 };
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record);

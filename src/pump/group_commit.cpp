@@ -22,8 +22,8 @@ void GroupCommit::stage_message(InboxMessage message) {
   schedule_commit();
 }
 
-void GroupCommit::stage_gap(const MessageGap& gap) {
-  batch_.gaps.push_back(gap);
+void GroupCommit::stage_range(const ReadingRange& range) {
+  batch_.ranges.push_back(range);
   schedule_commit();
 }
 
@@ -52,14 +52,6 @@ void GroupCommit::stage_controller(NodeId id, const ControllerRecord& record) {
   schedule_commit();
 }
 
-void GroupCommit::stage_closed_stream(const ClosedStream& closed) {
-  std::erase_if(batch_.closed_streams, [&](const ClosedStream& staged) {
-    return staged.source == closed.source && staged.end.stream == closed.end.stream;
-  });
-  batch_.closed_streams.push_back(closed);
-  schedule_commit();
-}
-
 void GroupCommit::stage_command_state(NodeId destination, MessageId id, MessageState state) {
   run_or_defer({destination, id}, [this, destination, id, state] {
     CommandUpdate* update = stage_command(destination, id);
@@ -70,31 +62,21 @@ void GroupCommit::stage_command_state(NodeId destination, MessageId id, MessageS
   });
 }
 
-void GroupCommit::discard_revoked_messages() {
-  for (const InboxMessage& message : batch_.messages) {
-    const auto record = controllers_.find(message.source);
-    if (context_.revocations.is_revoked(message.source) && record != controllers_.end() &&
-        record->second->losses.is_expected(message.id.sequence)) {
-      stage_gap({message.source, {message.id.stream, message.id.sequence + 1}, 1});
-    }
-  }
-  std::erase_if(batch_.messages, [this](const InboxMessage& message) {
-    return context_.revocations.is_revoked(message.source);
+std::map<NodeId, std::vector<MessageId>> GroupCommit::discard_revoked_messages() {
+  std::map<NodeId, std::vector<MessageId>> discarded_ids;
+  std::erase_if(batch_.messages, [&](const InboxMessage& message) {
+    if (!context_.revocations.is_revoked(message.source)) return false;
+    discarded_ids[message.source].push_back(message.id);
+    return true;
   });
   assign_cursors();
+  return discarded_ids;
 }
 
 void GroupCommit::assign_cursors() {
   std::uint64_t cursor = to_underlying(store_.get_last_inbox_cursor());
   for (InboxMessage& message : batch_.messages) message.cursor = InboxCursor{++cursor};
   last_cursor_ = InboxCursor{cursor};
-}
-
-std::optional<ClosedStream> GroupCommit::find_closed_stream(NodeId source, StreamId stream) const {
-  for (const ClosedStream& closed : batch_.closed_streams) {
-    if (closed.source == source && closed.end.stream == stream) return closed;
-  }
-  return store_.find_closed_stream(source, stream);
 }
 
 GroupCommit::CommandUpdate* GroupCommit::stage_command(NodeId destination, MessageId id) {
@@ -263,8 +245,7 @@ PumpBatch GroupCommit::take_rows(const std::set<NodeId>& sources) {
     std::erase_if(rows, has_source);
   };
   move_rows(batch_.messages, taken.messages);
-  move_rows(batch_.closed_streams, taken.closed_streams);
-  move_rows(batch_.gaps, taken.gaps);
+  move_rows(batch_.ranges, taken.ranges);
   return taken;
 }
 

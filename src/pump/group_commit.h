@@ -21,7 +21,8 @@ class GroupCommit {
   bool has_message_capacity() const;
   /// Assigns the cursor.
   void stage_message(InboxMessage message);
-  void stage_gap(const MessageGap& gap);
+  /// See PumpBatch::ranges.
+  void stage_range(const ReadingRange& range);
   /// See PumpBatch::refilling_ids.
   void stage_message_loss(NodeId source) { batch_.refilling_ids.insert(source); }
   void stage_borrowed_ids(const std::set<NodeId>& ids);
@@ -30,22 +31,18 @@ class GroupCommit {
   void stage_heard_device(NodeId id, NodeId reporter);
   /// `record` is read at the commit, so it must outlive it.
   void stage_controller(NodeId id, const ControllerRecord& record);
-  void stage_closed_stream(const ClosedStream& closed);
   void stage_command_state(NodeId destination, MessageId id, MessageState state);
   /// Of a message, it stores only the first of kRefused (never transmitted) and kUncertain. See
   /// advance_outcome().
   void stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome);
   /// Returns the reports of applied commands that stage_message() has had since the last call.
   [[nodiscard]] std::vector<ValveReport> take_valve_reports(NodeId controller);
-  /// Discards the staged messages of revoked controllers. None of them has been acknowledged.
-  void discard_revoked_messages();
+  /// Discards the staged messages of revoked controllers, and returns their ids by controller. None
+  /// of them has been acknowledged.
+  std::map<NodeId, std::vector<MessageId>> discard_revoked_messages();
 
-  /// Searches both the staged and the committed streams.
-  std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const;
   /// As in PumpStore, without the staged ones.
-  std::vector<MessageRange> list_closed_ranges(NodeId source) const {
-    return store_.list_closed_ranges(source);
-  }
+  std::vector<ReadingRange> load_ranges(NodeId source) const { return store_.load_ranges(source); }
   // These two include the staged updates.
   std::optional<ValveCommandStatus> find_valve_status(NodeId controller, MessageId id) const;
   /// Returns the newest valve command that is final and may have had an effect.

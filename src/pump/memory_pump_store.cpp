@@ -10,17 +10,6 @@ namespace fieldmesh {
 bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   if (is_disk_full_) return false;
   messages_.insert(messages_.end(), batch.messages.begin(), batch.messages.end());
-  for (const MessageGap& gap : batch.gaps) {
-    if (gap.is_unique() && std::ranges::count(gaps_, gap.source, &MessageGap::source) > 0) continue;
-    const auto last = std::find_if(gaps_.rbegin(), gaps_.rend(), [&](const MessageGap& stored) {
-      return stored.source == gap.source && stored.message_count > 0;
-    });
-    if (!gap.is_recovery) {
-      gaps_.push_back(gap);
-    } else if (last != gaps_.rend() && --last->message_count == 0) {
-      gaps_.erase(std::next(last).base());
-    }
-  }
   for (const ReadingRange& range : batch.ranges) {
     ranges_[{range.source, range.first}] = range;
     if (range.get_count() == 0) ranges_.erase({range.source, range.first});
@@ -30,9 +19,6 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   if (batch.move_history) move_history_ = *batch.move_history;
   for (const auto& [id, reporter] : batch.heard_devices) heard_devices_[id] = reporter;
   for (const ControllerRow& row : batch.controllers) controllers_[row.id] = row;
-  for (const ClosedStream& closed : batch.closed_streams) {
-    closed_streams_[{closed.source, closed.end.stream}] = closed;
-  }
   for (const Command& command : batch.commands) {
     const auto [entry, is_new] =
         command_indexes_.try_emplace({command.destination, command.id}, commands_.size());
@@ -69,27 +55,6 @@ std::optional<ControllerRow> MemoryPumpStore::find_controller(NodeId id) const {
   const auto entry = controllers_.find(id);
   if (entry == controllers_.end()) return std::nullopt;
   return entry->second;
-}
-
-std::optional<ClosedStream> MemoryPumpStore::find_closed_stream(NodeId source,
-                                                                StreamId stream) const {
-  const auto entry = closed_streams_.find({source, stream});
-  if (entry == closed_streams_.end()) return std::nullopt;
-  return entry->second;
-}
-
-std::vector<MessageRange> MemoryPumpStore::list_closed_ranges(NodeId source) const {
-  std::vector<MessageRange> ranges;
-  for (const auto& [key, closed] : closed_streams_) {
-    if (closed.source == source)
-      ranges.push_back({{closed.end.stream, closed.bounds.begin}, closed.end.sequence});
-  }
-  for (const auto& [gap_source, next, message_count, is_recovery] : gaps_) {
-    const std::size_t end = to_underlying(next.sequence);
-    const SequenceNumber begin = SequenceNumber{} + (end - std::min(end, message_count));
-    if (gap_source == source) ranges.push_back({{next.stream, begin}, next.sequence});
-  }
-  return ranges;
 }
 
 std::optional<Command> MemoryPumpStore::find_command(NodeId destination, MessageId id) const {

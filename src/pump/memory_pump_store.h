@@ -16,7 +16,6 @@ class MemoryPumpStore : public PumpStore {
 
   /// While set, commit_batch() fails.
   void set_disk_full(bool is_disk_full) { is_disk_full_ = is_disk_full; }
-  const std::vector<MessageGap>& get_gaps() const { return gaps_; }
 
   bool commit_batch(const PumpBatch& batch) override;
   std::vector<ControllerRow> load_controllers() const override;
@@ -27,8 +26,6 @@ class MemoryPumpStore : public PumpStore {
   HeardDeviceMap load_heard_devices() const override { return heard_devices_; }
   std::vector<ReadingRange> load_ranges(NodeId source) const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
-  std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const override;
-  std::vector<MessageRange> list_closed_ranges(NodeId source) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;
   std::vector<Command> list_valve_commands(NodeId destination,
                                            std::size_t max_count) const override;
@@ -40,8 +37,6 @@ class MemoryPumpStore : public PumpStore {
   bool is_disk_full_ = false;
   std::deque<InboxMessage> messages_;  // The message at index i has cursor i + 1.
   std::map<NodeId, ControllerRow> controllers_;
-  std::map<std::pair<NodeId, StreamId>, ClosedStream> closed_streams_;
-  std::vector<MessageGap> gaps_;
   std::map<std::pair<NodeId, MessageId>, ReadingRange> ranges_;
   std::set<NodeId> borrowed_ids_;
   std::optional<std::uint16_t> table_version_;

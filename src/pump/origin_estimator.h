@@ -5,7 +5,7 @@
 
 namespace fieldmesh {
 
-/// Estimates StreamClock::origin from the readings of a controller's clock that arrive at the pump.
+/// Estimates ClockSample::origin from the readings of a controller's clock that arrive at the pump.
 /// Transit only makes a reading older, so the least delayed one is kept. Samples use the pump's
 /// monotonic clock, so the estimate follows a correction of the wall clock.
 class OriginEstimator {

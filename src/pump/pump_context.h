@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/transport/control_message.h"
 #include "core/transport/session_handshake.h"
-#include "core/transport/stream_control.h"
 #include "core/transport/transport_context.h"
 #include "pump/demand_meter.h"
 #include "pump/move_history.h"
@@ -28,8 +28,8 @@ struct PumpContext : TransportContext {
   std::optional<Instant> find_request_time(std::uint64_t serial) const;
   /// Seals a segment whose `type` has no message id.
   Segment seal_unnumbered(const SessionKeys& keys, SegmentType type, ByteView payload) const;
-  Segment seal_control(const SessionKeys& keys, const StreamControl& control) const {
-    return seal_unnumbered(keys, SegmentType::kDownControl, encode_stream_control(control));
+  Segment seal_control(const SessionKeys& keys, const DownControl& control) const {
+    return seal_unnumbered(keys, SegmentType::kDownControl, encode_down_control(control));
   }
 
   WallClock& wall_clock;

@@ -22,8 +22,6 @@ inline constexpr RateLimit kOptionalStatusRate{64, 1s};
 /// After a boot, a pump asks each controller for its valve's position. That must not delay
 /// readings.
 inline constexpr RateLimit kValveQueryRate{256, 50ms};
-/// Bounds a controller's row. A loan adds one range, and a backfill one for each of its streams.
-inline constexpr std::size_t kMaxStoredRangeCount = 1024;
 inline constexpr std::size_t kMaxQueuedCommandsPerController = 1024;
 inline constexpr std::size_t kMaxQueuedCommandCount = 65536;
 /// Further timeouts send a stream request, which costs a round trip once the path works again.

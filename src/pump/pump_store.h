@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "core/transport/stream_control.h"
 #include "core/valve/valve_message.h"
 #include "pump/heard_devices.h"
 #include "pump/move_history.h"
@@ -20,33 +19,6 @@ namespace fieldmesh {
 struct ControllerRow {
   NodeId id{};
   std::vector<std::uint8_t> bytes;
-};
-
-/// A stream from `source` that the position has left at `end`.
-struct ClosedStream {
-  NodeId source{};
-  MessageId end;
-  StreamBounds bounds;
-
-  bool operator==(const ClosedStream&) const = default;
-};
-
-/// The sequence number of a MessageGap without a count, if no node knows whether the source has
-/// ever sent a message to the lost disk or the revoked pump.
-inline constexpr SequenceNumber kUnverifiedGapSequence{UINT32_MAX};
-
-/// Messages before `next` that this disk lacks and `source` no longer holds.
-struct MessageGap {
-  NodeId source{};
-  MessageId next;
-  /// 0 if no node can know the count, or whether any message is missing.
-  std::size_t message_count = 0;
-  /// One message of an earlier gap has arrived after all, so the last gap of `source` shrinks.
-  bool is_recovery = false;
-
-  /// True if the gap is stored only if `source` has none.
-  bool is_unique() const { return message_count == 0 && next.stream == StreamId{}; }
-  bool operator==(const MessageGap&) const = default;
 };
 
 /// A message from the pump to a controller.
@@ -81,14 +53,10 @@ struct PumpBatch {
   std::vector<InboxMessage> messages;
   /// Inserted or replaced by `id`.
   std::vector<ControllerRow> controllers;
-  /// Inserted or replaced by (source, end.stream).
-  std::vector<ClosedStream> closed_streams;
   /// Inserted, or updated by (destination, id) without changing the insertion order.
   std::vector<Command> commands;
   /// Those with a request id are inserted.
   std::vector<CancelRequest> cancels;
-  /// Appended.
-  std::vector<MessageGap> gaps;
   /// If set, it replaces the stored ids. See LoanTracker.
   std::optional<std::set<NodeId>> borrowed_ids;
   /// If set, it replaces the stored version. See LoanTracker::store_table_version().
@@ -123,9 +91,6 @@ class PumpStore {
   virtual std::vector<ReadingRange> load_ranges(NodeId /*source*/) const { return {}; }
 
   virtual std::optional<ControllerRow> find_controller(NodeId id) const = 0;
-  virtual std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const = 0;
-  /// Returns the messages of the closed streams and of the gaps of `source`, in any order.
-  virtual std::vector<MessageRange> list_closed_ranges(NodeId source) const = 0;
   virtual std::optional<Command> find_command(NodeId destination, MessageId id) const = 0;
   /// Returns the last `max_count` commands of kind kValve for `destination`, newest first.
   virtual std::vector<Command> list_valve_commands(NodeId destination,

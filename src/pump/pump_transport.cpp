@@ -58,7 +58,9 @@ void PumpTransport::handle_state_change() {
   if (table != previous_table) context_.start_stream();
   recent_states_.push_front(state);
   if (recent_states_.size() > kRecentStateCount) recent_states_.pop_back();
-  writes_.discard_revoked_messages();
+  auto discarded_ids = writes_.discard_revoked_messages();
+  for (auto& [controller, session] : sessions_)
+    session.update_ranges(!is_moved_away(controller), discarded_ids[controller]);
   commit_commands();
   loans_.update_loans();
   if (context_.revocations.may_have_missed_move(previous_table, kNoNode, kNoNode))
@@ -81,10 +83,9 @@ void PumpTransport::handle_state_change() {
     const bool is_revoked = context_.is_either_revoked(controller);
     if ((is_moved || is_revoked) && (!is_deferred || (is_revoked && session.get_record())))
       session.handle_departure();
-    audits_.restart_timeout(controller);
+    inventories_.restart_timeout(controller);
     commands_.schedule_session(controller);
   }
-  disk_losses_.check_controllers();
   valve_doubt_check_at_ = earlier_opens_end_at_;
 }
 
@@ -96,11 +97,7 @@ void PumpTransport::clear_revoked_valve_doubts() {
 }
 
 void PumpTransport::handle_restore() {
-  for (auto& [controller, session] : sessions_) {
-    session.handle_restore();
-    audits_.restart_timeout(controller);
-  }
-  disk_losses_.handle_restore();
+  for (auto& [controller, session] : sessions_) session.handle_restore();
   fail_outdated_messages();
 }
 
@@ -124,7 +121,7 @@ void PumpTransport::run_timers() {
   if (deadline == kNever || (has_attempted && writes_.has_failed())) queue_replies();
   quarantine_.run_timers();
   summaries_.run_timers();
-  audits_.run_timers();
+  inventories_.run_timers();
   commands_.send_due_commands();
   replies_.send_replies();
 }
@@ -144,7 +141,7 @@ void PumpTransport::queue_replies() {
 Instant PumpTransport::get_deadline() const {
   Instant deadline =
       std::min({writes_.get_deadline(), commands_.get_commit_deadline(), quarantine_.get_deadline(),
-                summaries_.get_deadline(), audits_.get_deadline(), valve_doubt_check_at_});
+                summaries_.get_deadline(), inventories_.get_deadline(), valve_doubt_check_at_});
   if (replies_.has_receipts()) {
     deadline = std::min(deadline, context_.clock.get_time() + kGroupCommitDelay);
   }
@@ -277,9 +274,8 @@ bool PumpTransport::has_queued_command(NodeId controller) const {
   return session != sessions_.end() && session->second.get_queued_count() > 0;
 }
 
-bool PumpTransport::is_refill_owed(NodeId controller) const {
-  const auto& record = sessions_.at(controller).get_record();
-  return record && record->losses.awaits_audit() && is_moved_away(controller) &&
+bool PumpTransport::is_inventory_owed(NodeId controller) const {
+  return sessions_.at(controller).has_awaited_range() && is_moved_away(controller) &&
          !context_.is_either_revoked(controller);
 }
 
@@ -318,8 +314,7 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
     if (is_opened) {
       unanswered_.insert(origin);
       if (get_provisioned_pump(origin) != known_pump_id) apply_loans(origin, session->second);
-      disk_losses_.handle_contact(session->second);
-      audits_.restart_timeout(origin);
+      inventories_.restart_timeout(origin);
       return commands_.handle_contact(session->second);
     }
   }
@@ -361,7 +356,8 @@ ConfirmationTable PumpTransport::build_confirmation_table() const {
   ConfirmationTable table;
   for (const ControllerStatus& controller : list_controllers()) {
     if (controller.is_revoked) continue;
-    // An audit is no confirmation here: the LoanTracker of its own pump would take it for a move.
+    // A secondary session is no confirmation here: the LoanTracker of its own pump would take it
+    // for a move.
     const bool is_confirmed = controller.has_current_key && !controller.is_moved_away;
     table.emplace_hint(table.end(), controller.id,
                        is_confirmed ? std::nullopt : std::optional(controller.last_seen_at));

@@ -5,9 +5,8 @@
 #include <set>
 #include <vector>
 
-#include "pump/audit_requester.h"
 #include "pump/command_dispatcher.h"
-#include "pump/disk_loss_tracker.h"
+#include "pump/inventory_requester.h"
 #include "pump/loan_tracker.h"
 #include "pump/pump_session.h"
 #include "pump/quarantine.h"
@@ -54,7 +53,6 @@ class PumpTransport {
   /// Takes FarmRecords::provisioned_pumps, which stand in until each controller's first report.
   void set_listed_pumps(const std::map<NodeId, NodeId>& pumps) {
     listed_pumps_ = latest_listed_pumps_ = pumps;
-    disk_losses_.check_controllers();
   }
   /// Takes those of a site list that has changed since the start. They only decide whether
   /// another pump's report of an unheard controller counts.
@@ -112,8 +110,8 @@ class PumpTransport {
   [[nodiscard]] tl::expected<MessageId, SendError> commit_command(
       tl::expected<MessageId, SendError> staged_id);
   bool has_queued_command(NodeId controller) const;
-  /// See AuditRequester. `controller` has a session.
-  bool is_refill_owed(NodeId controller) const;
+  /// See InventoryRequester. `controller` has a session.
+  bool is_inventory_owed(NodeId controller) const;
   void handle_hello(NodeId origin, const SessionHello& hello);
   void handle_session_segment(NodeId origin, const UpHeader& header, ByteView segment);
   /// Returns the pump in the identity of `controller`, or kNoNode before its first DeviceReport.
@@ -147,7 +145,7 @@ class PumpTransport {
   Quarantine quarantine_{
       context_, [this](bool includes_moved) { return list_controller_ids(includes_moved); }};
   LoanTracker loans_{context_, store_, writes_};
-  AuditRequester audits_{context_, [this](NodeId id) { return is_refill_owed(id); }};
+  InventoryRequester inventories_{context_, [this](NodeId id) { return is_inventory_owed(id); }};
   SummaryExchange summaries_{
       context_,
       [this] { return build_confirmation_table(); },
@@ -156,7 +154,6 @@ class PumpTransport {
   CommandDispatcher commands_{context_, writes_, sessions_, make_command_policy()};
   std::map<NodeId, NodeId> listed_pumps_;
   std::map<NodeId, NodeId> latest_listed_pumps_;
-  DiskLossTracker disk_losses_{context_, writes_, quarantine_, sessions_, listed_pumps_};
   /// Newest first.
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.

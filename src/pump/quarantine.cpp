@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "core/transport/control_message.h"
 #include "core/transport/segment.h"
-#include "core/transport/stream_control.h"
 #include "pump/pump_limits.h"
 #include "pump/summary_exchange.h"
 
@@ -49,14 +49,12 @@ void Quarantine::unblock_payloads() {
 }
 
 void Quarantine::handle_first_contact(NodeId id, ByteView payload) {
-  const std::optional<StreamControl> control = parse_stream_control(payload);
-  if (!control || !control->disk) return;
+  const std::optional<UpControl> control = parse_up_control(payload);
+  if (!control || !control->page) return;
   const auto listed = records_.provisioned_pumps.find(id);
   const bool is_borrowed =
       listed != records_.provisioned_pumps.end() && listed->second != context_.identity.get_id();
-  if (control->orphan_coverage == OrphanCoverage::kUnknown ||
-      control->orphan_coverage == OrphanCoverage::kUnlikely ||
-      (!has_several_controllers_ && !is_borrowed)) {
+  if (!control->page->has_earlier_session || (!has_several_controllers_ && !is_borrowed)) {
     is_awaiting_first_contact_ = is_active_;
     publish_confirmation();
     return;
@@ -69,7 +67,8 @@ void Quarantine::handle_first_contact(NodeId id, ByteView payload) {
 }
 
 bool Quarantine::needs_witness(NodeId id) const {
-  // A controller that is moved away makes one handshake per boot of the pump, for its audit.
+  // A controller that is moved away makes one handshake per boot of the pump, for a
+  // SecondarySession.
   return is_active_ || (is_blocking_listed_ids() && !records_.revoked_ids.contains(id) &&
                         (is_asking_controllers() || moved_ids_.contains(id)));
 }
@@ -171,7 +170,7 @@ void Quarantine::solicit_next_controller(Instant now) {
     return;
   }
   const SegmentType type =
-      moved_ids_.contains(*next) ? SegmentType::kAuditRequest : SegmentType::kSolicitation;
+      moved_ids_.contains(*next) ? SegmentType::kInventoryRequest : SegmentType::kSolicitation;
   if (context_.network.send_segment(*next, Bytes<1>{to_underlying(type)},
                                     SegmentPriority::kExpedited)) {
     solicited_id_ = *next;

@@ -2,537 +2,194 @@
 
 #include <algorithm>
 
-#include "core/epoch/assignment.h"
-#include "pump/pump_limits.h"
-
 namespace fieldmesh {
-namespace {
 
-/// Retries and further evidence within this time add no gap without a count.
-constexpr std::chrono::days kMinUncountedGapInterval{1};
-/// A controller that is heard under a state for this long without a query has no audit to start.
-constexpr Duration kAuditTimeout = 30s;
-
-bool are_within(PumpTime first, PumpTime second, Duration distance) {
-  return first != PumpTime{} && second != PumpTime{} &&
-         std::chrono::abs(to_unix_time(first) - to_unix_time(second)) < distance;
+ResumePoint ReadingReceiver::find_resume_point() {
+  if (state_.order_boot_id == 0) return {};
+  ResumePoint point{state_.last_ordered};
+  for (const ReadingRange& range : load_table().list_ranges()) {
+    if (range.is_stored() || range.first.sequence > point.id.sequence) continue;
+    if (range.is_awaited()) return {};  // Only a page that covers it ends the wait.
+    point.absent_end = std::max(point.absent_end, range.end);
+  }
+  return point;
 }
 
-/// True if the requested message is later in the same log than the last ordered one. A restored
-/// copy reuses sequence numbers, so it must also have been sent after that one's boot began.
-bool follows_last_stored(const StreamRequest& request, const ControllerRecord& record) {
-  return request.earliest_send_time != PumpTime{} &&
-         record.losses.disk.id == record.last_stored_disk_id &&
-         request.earliest_send_time >= record.last_stored_origin;
+void ReadingReceiver::start_session() {
+  state_.request = {};
+  reorder_buffer_.clear();
+  is_running_boot_requested_ = false;
+  times_.start_session();
 }
 
-/// A former pump may have no open stream, but the gap must not be MessageGap::is_unique().
-StreamId get_gap_stream(const ControllerRecord& record) {
-  return std::max(record.position.stream, StreamId{1});
+void ReadingReceiver::handle_page(const InventoryPage& page, const ClockSample& clock) {
+  RangeRequest& request = state_.request;
+  if (page.number <= request.page_number) {
+    if (is_running_boot_requested_) times_.handle_page_clock(clock);
+    return;
+  }
+  RangeClassifier classifier(context_, load_table(), controller_, !page.is_secondary);
+  // The controller may have had the order that moves it here before or after this pump.
+  if (page.number == 1 && !page.is_secondary) classifier.apply_state();
+  const SequenceNumber reconciled_end =
+      page.is_resumed ? find_resume_point().id.sequence : request.position.sequence;
+  request.page_number = page.number;
+  writes_.stage_controller(controller_, record_);
+  // After a rollback of this disk, the controller may continue beyond what the disk has seen.
+  if (page.begin > reconciled_end) {
+    const SequenceNumber begin = request.position.sequence;
+    return set_request(begin, {kUnknownStream, begin}, begin, false);
+  }
+
+  if (page.begin == SequenceNumber{}) request.needs_inventory = false;
+  if (page.is_last) state_.inventoried_at = context_.get_pump_time();
+  std::vector<ListedRange> entries;
+  for (const InventoryEntry& entry : page.entries) {
+    const SequenceNumber begin = entries.empty() ? page.begin : entries.back().end;
+    entries.push_back({entry, begin, times_.convert_send_time(entry.time)});
+    if (entry.stream != kUnknownStream &&
+        is_same_series(entry.stream, state_.last_ordered.stream)) {
+      state_.order_boot_id = record_.report.boot_id;
+      state_.order_sequence = begin;
+    }
+  }
+  if (classifier.apply_page(page, entries)) writes_.stage_message_loss(controller_);
+  for (const ListedRange& entry : entries) {
+    if (!classifier.is_responsible(entry.holder) ||
+        !(entry.stream == kUnknownStream ? claim_entry(entry) : request_entry(entry))) {
+      continue;
+    }
+    is_running_boot_requested_ = entry.is_running_boot && request.expects_message();
+    if (is_running_boot_requested_) times_.handle_page_clock(clock);
+    return;
+  }
+  set_request(page.get_end(), {kUnknownStream, page.get_end()}, page.get_end(), false);
 }
 
-MessageRange make_range(StreamBounds bounds, MessageId end) {
-  return {{end.stream, bounds.begin}, end.sequence};
+bool ReadingReceiver::request_entry(const ListedRange& entry) {
+  const bool needs_acknowledgement = entry.is_queued || entry.holder != context_.identity.get_id();
+  const std::vector<ReadingRange> parts =
+      load_table().list_parts(entry.stream, entry.begin, entry.end);
+  if (!parts.empty() && parts.front().is_stored()) {
+    const auto absent = std::ranges::find_if_not(parts, &ReadingRange::is_stored);
+    if (absent == parts.end() && !needs_acknowledgement) return false;
+    // The next page begins with the rest, and so gives its send time.
+    const SequenceNumber end = parts.front().end;
+    set_request(entry.begin, {entry.stream, end}, end, parts.front().state == RangeState::kStored);
+    return true;
+  }
+  const auto later = load_table().list_parts(entry.stream, entry.begin, kNoEnd);
+  const auto stored = std::ranges::find_if(later, &ReadingRange::is_stored);
+  const SequenceNumber end = std::min(entry.is_open ? kNoEnd : entry.end,
+                                      stored == later.end() ? kNoEnd : stored->first.sequence);
+  set_request(entry.begin, {entry.stream, entry.begin}, end, is_ordered(entry));
+  times_.start_range(entry);
+  return true;
 }
 
-}  // namespace
+bool ReadingReceiver::claim_entry(const ListedRange& entry) {
+  const auto is_absent = [&](const ReadingRange& range) {
+    return !range.is_stored() && range.state != RangeState::kMigrated &&
+           clip_range(range, entry.begin, entry.end).get_count() > 0;
+  };
+  // Otherwise each later pump of the controller would report these messages as unverified.
+  if (entry.holder != kNoNode || std::ranges::any_of(load_table().list_ranges(), is_absent))
+    return false;
+  set_request(entry.begin, {kUnknownStream, entry.end}, entry.end, false);
+  return true;
+}
+
+bool ReadingReceiver::is_ordered(const ListedRange& entry) const {
+  const MessageId last = state_.last_ordered;
+  if (last == MessageId{}) return true;
+  if (is_same_series(entry.stream, last.stream)) return entry.begin > last.sequence;
+  // Boots do not overlap, so the running one follows every message that it has not shown.
+  if (state_.order_boot_id != record_.report.boot_id) return entry.is_running_boot;
+  return entry.begin >= state_.order_sequence;
+}
+
+void ReadingReceiver::set_request(SequenceNumber begin, MessageId position, SequenceNumber end,
+                                  bool is_ordered) {
+  RangeRequest& request = state_.request;
+  request = {request.page_number, begin, position, end, is_ordered, request.needs_inventory};
+  reorder_buffer_.clear();
+  is_running_boot_requested_ = false;
+}
 
 void ReadingReceiver::handle_message(const UpHeader& header, SequenceNumber sequence,
-                                     const Payload& payload, ControllerRecord& record) {
-  record_contact(record);
-  const MessageId& position = record.position;
-  if (sequence < position.sequence || sequence - position.sequence >= kMaxWindowSize ||
+                                     const Payload& payload) {
+  const RangeRequest& request = state_.request;
+  const SequenceNumber& position = request.position.sequence;
+  if (sequence < position || sequence >= request.end || sequence - position >= kMaxWindowSize ||
       !writes_.has_message_capacity()) {
     return;
   }
+  load_table();
   reorder_buffer_[sequence] = {header, payload};
-  while (const auto entry = reorder_buffer_.extract(position.sequence)) {
-    store_message(entry.mapped(), record);
-  }
+  while (const auto entry = reorder_buffer_.extract(position)) store_message(entry.mapped());
 }
 
-void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage, MessageId next,
-                                  ControllerRecord& record) {
-  const bool is_first_disk = record.losses.disk.id == DiskId{};
-  const bool is_first_contact = is_first_disk && record.position == MessageId{};
-  const bool is_upgrade = is_first_disk && !is_first_contact;
-  const bool is_history_unknown = record.losses.is_history_unknown(disk.id);
-  std::vector<MessageRange> history;
-  if (is_history_unknown || is_upgrade) {
-    history = writes_.list_closed_ranges(controller_);
-    std::ranges::copy(record.stored_ranges.get_ranges(), std::back_inserter(history));
-    history.push_back(make_range(record.open_bounds, record.position));
-  }
-  // A record of version 2 or earlier names no disk.
-  if (record.position_disk_id == DiskId{} && is_younger_than_log(disk.id)) {
-    record.position_disk_id = record.last_stored_disk_id = disk.id;
-    record.last_stored_origin = record.opened_at;
-  }
-  const bool is_other_copy = !record.losses.is_same_copy(disk);
-  const bool has_missed_disk = std::exchange(record.losses.is_restored, false) && is_other_copy;
-  // A copy from before the upgrade gets a new id, and states complete coverage.
-  const bool is_old_copy = !is_first_disk && is_history_unknown;
-  is_record_new_ |= is_first_contact;
-  is_first_contact_unlikely_ |= is_first_contact && coverage == OrphanCoverage::kUnlikely;
-  disk_state_digest_ = record.state_digest;
-  if (is_other_copy && !is_first_disk && coverage != OrphanCoverage::kComplete)
-    record_unheard_change(record);
-  record_contact(record);
-  if (is_other_copy && (!is_first_disk || coverage == OrphanCoverage::kUnknown ||
-                        coverage == OrphanCoverage::kIncomplete)) {
-    copy_epoch_ = context_.revocations.get_state().epoch;
-  }
-  const bool is_ancestry_unknown = record.losses.is_ancestry_unknown(disk);
-  const bool has_loss_evidence = record.losses.has_loss_evidence();
-  stage_gap(next, record.losses.record_disk(disk));
-  const NodeId provisioned_id = record.report.provisioned_pump_id;
-  for (const NodeId id : record.losses.orphan_pump_ids) {
-    if (id != kNoNode && id != provisioned_id && !context_.revocations.is_revoked(id))
-      record.losses.unconfirmed_orphans.add_range(make_former_pump_marker(id));
-  }
-  if (is_ancestry_unknown) {
-    record.losses.record_uncounted_loss();
-    // The new disk may fill the missing numbers with other messages.
-    if (record.losses.count_expected() > 0 || !record.losses.lost.get_ranges().empty())
-      stage_uncounted_gap(record);
-  }
-  if ((has_missed_disk && (coverage != OrphanCoverage::kComplete || is_old_copy)) ||
-      (is_first_contact && coverage == OrphanCoverage::kIncomplete)) {
-    stage_uncounted_gap(record);
-  }
-  if (is_other_copy) stage_unstated_gap(has_loss_evidence, record);
-  if (is_other_copy && coverage == OrphanCoverage::kUnknown && returns_from_revoked_pump(record))
-    stage_first_contact_gap(record);
-  if (is_first_contact && coverage == OrphanCoverage::kUnknown) {
-    record.losses.unverified_at = context_.get_pump_time();
-    if (follows_revoked_pump(record)) stage_first_contact_gap(record);
-  } else if (is_first_contact && coverage != OrphanCoverage::kUnlikely) {
-    record_disk_loss(record);
-  }
-  record.losses.has_unaudited_loss |= is_first_disk;
-  if (is_first_disk) record.losses.record_unnamed_disk(record.position.sequence);
-  if (is_history_unknown) record.losses.inherit_history(history, record.position.sequence);
-  if (is_upgrade) {
-    const bool is_informed = !is_younger_than_log(disk.id) && coverage == OrphanCoverage::kComplete;
-    record.losses.record_unnamed_orphans(history, context_.identity.get_id(), is_informed);
-  }
-  writes_.stage_controller(controller_, record);
-}
-
-void ReadingReceiver::record_unheard_change(ControllerRecord& record) {
-  // The successor is not zero even if the wall clock is unset.
-  if (!is_heard_) record.losses.unheard_change_at = get_successor(context_.get_pump_time());
-}
-
-void ReadingReceiver::record_contact(ControllerRecord& record) {
-  is_heard_ = true;
-  LossAccount& losses = record.losses;
-  if (losses.unheard_change_at == PumpTime{} && std::exchange(losses.may_be_rolled_back, false))
-    writes_.stage_controller(controller_, record);
-}
-
-void ReadingReceiver::handle_rollback(PumpTime earliest, ControllerRecord& record) {
-  LossAccount& losses = record.losses;
-  losses.has_unaudited_loss = true;
-  if (losses.unheard_change_at < earliest) losses.unheard_change_at = {};
-  losses.may_be_rolled_back =
-      losses.unheard_change_at != PumpTime{} || (!is_heard_ && !losses.is_revoked);
-  writes_.stage_controller(controller_, record);
-}
-
-void ReadingReceiver::handle_restore(ControllerRecord& record) {
-  LossAccount& losses = record.losses;
-  losses.is_restored = !losses.is_revoked || is_revocation_new_;
-  losses.has_unaudited_loss = true;
-  losses.is_contact_restored = losses.unverified_at != PumpTime{};
-  losses.disk_lost_at = context_.get_pump_time();
-  if (losses.is_revoked) handle_revocation(record);
-}
-
-void ReadingReceiver::check_acknowledged_message(MessageId id, ControllerRecord& record) {
-  // The refill after a known loss proves no further one.
-  if (id.sequence >= record.losses.inherited_end &&
-      !are_within(record.losses.disk_lost_at, context_.get_pump_time(), kMinUncountedGapInterval) &&
-      !find_stored_range(id, record).contains_message(id)) {
-    record_disk_loss(record);
-  }
-}
-
-void ReadingReceiver::record_disk_loss(ControllerRecord& record) {
-  disk_loss_ = is_record_new_ ? DiskLoss::kMissingRecord : DiskLoss::kRollback;
-  record.losses.disk_lost_at = context_.get_pump_time();
-  writes_.stage_controller(controller_, record);
-}
-
-void ReadingReceiver::verify_contact_before(PumpTime time, ControllerRecord& record) {
-  if (record.losses.unverified_at == PumpTime{} || record.losses.unverified_at >= time) return;
-  record.losses.unverified_at = {};
-  writes_.stage_controller(controller_, record);
-}
-
-void ReadingReceiver::include_restored_contact(ControllerRecord& record) {
-  if (!record.losses.is_contact_restored || record.losses.unverified_at == PumpTime{}) return;
-  record.losses.unverified_at = {};
-  stage_unverified_gap(record);  // The restore alone may explain the missing record.
-}
-
-void ReadingReceiver::check_uncounted_losses(DiskLossScope scope, ControllerRecord& record) {
-  LossAccount& losses = record.losses;
-  track_other_pumps(scope, record);
-  const auto is_revoked = [&](NodeId id) { return may_be_revoked(id, scope); };
-  const NodeId provisioned_id = record.report.provisioned_pump_id;
-  if (losses.orphan_pump_ids.contains(provisioned_id) && is_revoked(provisioned_id))
-    stage_uncounted_gap(record);
-  if (scope.includes_new_record && losses.unverified_at != PumpTime{} &&
-      !losses.is_contact_restored)
-    stage_first_contact_gap(record);
-  if (losses.is_revoked && returns_from_revoked_pump(record)) {
-    losses.was_moved_away = false;
-    stage_unverified_gap(record);
-  }
-  const bool has_revoked_pump = std::erase_if(losses.orphan_pump_ids, is_revoked) > 0;
-  const bool has_unheard_change =
-      losses.unheard_change_at != PumpTime{} && std::exchange(losses.may_be_rolled_back, false);
-  if (has_unheard_change) losses.unheard_change_at = {};
-  if (has_unheard_change || has_revoked_pump) stage_unverified_gap(record);
-}
-
-bool ReadingReceiver::may_be_revoked(NodeId pump_id, DiskLossScope scope) const {
-  return pump_id == kNoNode ? scope.includes_unknown_pump
-                            : context_.revocations.is_revoked(pump_id);
-}
-
-bool ReadingReceiver::follows_revoked_pump(const ControllerRecord& record) const {
-  const RevocationLog& revocations = context_.revocations;
-  const NodeId provisioned_id = record.report.provisioned_pump_id;
-  bool has_revoked_pump = revocations.is_revoked(provisioned_id);
-  if (const auto order = revocations.find_assignment_order()) {
-    follow_assignments(controller_, provisioned_id, [&](NodeId id) {
-      has_revoked_pump |= revocations.is_revoked(id);
-      return order->find_assignment(id);
-    });
-  }
-  return has_revoked_pump;
-}
-
-bool ReadingReceiver::returns_from_revoked_pump(const ControllerRecord& record) const {
-  const NodeId provisioned_id = record.report.provisioned_pump_id;
-  return record.losses.was_moved_away && context_.revocations.is_revoked(provisioned_id) &&
-         context_.revocations.resolve_pump(controller_, provisioned_id) ==
-             context_.identity.get_id();
-}
-
-void ReadingReceiver::record_unknown_pump(ControllerRecord& record) {
-  if (record.losses.other_pump_ids.insert(kNoNode).second)
-    writes_.stage_controller(controller_, record);
-}
-
-void ReadingReceiver::track_other_pumps(DiskLossScope scope, ControllerRecord& record) {
-  const RevocationLog& revocations = context_.revocations;
-  const NodeId provisioned_id = record.report.provisioned_pump_id;
-  if (provisioned_id == kNoNode || record.losses.is_revoked) return;
-  std::set<NodeId>& ids = record.losses.other_pump_ids;
-  const NodeId pump_id = revocations.resolve_pump(controller_, provisioned_id);
-  const bool is_own = pump_id == context_.identity.get_id();
-  const NodeId other_id = is_own ? provisioned_id : pump_id;
-  bool is_changed = other_id != context_.identity.get_id() &&
-                    (is_own || other_id != provisioned_id) && !revocations.is_revoked(other_id) &&
-                    ids.insert(other_id).second;
-  // A provisioned pump concerns only the current one, and a new disk reports its later revocation.
-  // A successor has audited its messages before it lends the controller.
-  if (!is_own && (ids.erase(provisioned_id) > 0 || !revocations.is_revoked(provisioned_id)))
-    is_changed |= !std::exchange(record.losses.was_moved_away, true);
-  if (!revocations.is_revoked(provisioned_id))
-    is_changed |= record.losses.orphan_pump_ids.erase(provisioned_id) > 0;
-  // A disk that knows of the revocation names that pump's messages in its audit. A reading under
-  // the new state may overtake that.
-  const StateDigest& digest = revocations.get_state().digest;
-  if (record.state_digest != first_contact_.digest)
-    first_contact_ = {record.state_digest, record.last_seen_at};
-  const bool is_audit_overdue =
-      record.state_digest == digest && record.last_seen_at - first_contact_.time >= kAuditTimeout;
-  const bool is_audited =
-      (disk_state_digest_ == digest || is_audit_overdue) && !record.losses.is_restored;
-  if (is_audited)
-    is_changed |= std::erase_if(ids, [&](NodeId id) { return may_be_revoked(id, scope); }) > 0;
-  if (is_own && is_audited) is_changed |= std::exchange(record.losses.was_moved_away, false);
-  if (is_changed) writes_.stage_controller(controller_, record);
-}
-
-void ReadingReceiver::handle_revocation(ControllerRecord& record) {
-  LossAccount& losses = record.losses;
-  if (losses.is_revoked && !losses.is_restored) return;
-  is_revocation_new_ |= !losses.is_revoked && !losses.is_migrated;
-  if (is_revocation_new_) record_unheard_change(record);
-  const bool has_loss_evidence = losses.has_loss_evidence();
-  losses.release_transferable();  // The order for an earlier move may arrive later.
-  if (const std::size_t lost_count = losses.record_revocation(); lost_count > 0)
-    stage_gap({record.position.stream, losses.expected.get_ranges().back().end}, lost_count);
-  if (losses.is_restored && !losses.is_migrated) stage_uncounted_gap(record);
-  stage_unstated_gap(has_loss_evidence, record);
-  // A backup by version 0.2.0 has no orders, so the revocation may be older than the backup.
-  if (losses.is_restored) stage_unverified_gap(record);
-  losses.is_restored = false;
-  writes_.stage_controller(controller_, record);
-}
-
-void ReadingReceiver::stage_uncounted_gap(ControllerRecord& record) {
-  writes_.stage_controller(controller_, record);
-  const PumpTime now = context_.get_pump_time();
-  if (are_within(record.losses.uncounted_at, now, kMinUncountedGapInterval)) return;
-  record.losses.uncounted_at = now;
-  record.losses.record_uncounted_loss();
-  writes_.stage_gap(
-      {.source = controller_, .next = {get_gap_stream(record), record.position.sequence}});
-}
-
-void ReadingReceiver::stage_unverified_gap(ControllerRecord& record) {
-  writes_.stage_controller(controller_, record);
-  if (are_within(record.losses.uncounted_at, context_.get_pump_time(), kMinUncountedGapInterval))
-    return;
-  record.losses.record_uncounted_loss(kUnverifiedOrphans);
-  writes_.stage_gap({controller_, {get_gap_stream(record), kUnverifiedGapSequence}});
-}
-
-void ReadingReceiver::stage_unstated_gap(bool has_loss_evidence, ControllerRecord& record) {
-  if (!std::exchange(record.losses.has_unstated_ranges, false)) return;
-  if (has_loss_evidence) return stage_uncounted_gap(record);
-  // An intact pump is in the same state as one with an undetected rollback.
-  stage_unverified_gap(record);
-}
-
-void ReadingReceiver::stage_first_contact_gap(ControllerRecord& record) {
-  record.losses.unverified_at = {};
-  // A restored copy shows that the controller has been in service. An empty disk may be its first.
-  if (record.losses.disk.copy_begin > SequenceNumber{}) return stage_uncounted_gap(record);
-  stage_unverified_gap(record);
-}
-
-void ReadingReceiver::stage_recovery(MessageId id, ControllerRecord& record) {
-  if (record.losses.recover_message(id.sequence))
-    writes_.stage_gap({.source = controller_, .next = id, .message_count = 1, .is_recovery = true});
-}
-
-void ReadingReceiver::stage_gap(MessageId next, std::size_t message_count) {
-  if (message_count > 0) writes_.stage_gap({controller_, next, message_count});
-}
-
-std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest& request,
-                                                            const StreamClock& clock,
-                                                            ControllerRecord& record) {
-  const MessageId first = request.first;
-  backfill_ = {};  // A refill may send the same messages in order.
-  if (request.is_refill) check_acknowledged_message(first, record);
-  auto closed = writes_.find_closed_stream(controller_, first.stream);
-  // The row of a reopened stream is stale until the stream is closed again.
-  const bool is_open = first.stream == record.position.stream;
-  if (!is_open && closed && first < closed->end) return closed;
-  const bool is_applicable = request.is_applicable(record.position);
-  if (!is_applicable && first != record.position) return std::nullopt;
-  record.position_disk_id = record.losses.disk.id;
-  if (request.is_refill) writes_.stage_message_loss(controller_);
-  if (!is_applicable) return std::nullopt;
-
-  StreamBounds& bounds = record.open_bounds;
-  if (!is_open) {
-    if (record.position != MessageId{}) {
-      writes_.stage_closed_stream({controller_, record.position, bounds});
-    }
-    origin_ = {};
-    record.clock_origin = clock.origin;
-    bounds = closed ? closed->bounds : StreamBounds{};
-    if (request.is_unordered && !follows_last_stored(request, record)) {
-      bounds.ordered_end = std::min(bounds.ordered_end, first.sequence);
-    } else {
-      record.opened_at = std::max(get_successor(record.opened_at), context_.get_pump_time());
-    }
-  }
-  if (is_open || !closed || first != closed->end) {
-    if (is_open) {
-      record.stored_ranges.add_range(make_range(bounds, record.position));
-    } else if (closed) {
-      record.stored_ranges.add_range(make_range(bounds, closed->end));
-    }
-    bounds.begin = first.sequence;
-  }
-  record.position = first;
-  record.position_time = clock.head_time;
-  reorder_buffer_.clear();
-  writes_.stage_controller(controller_, record);
-  return std::nullopt;
-}
-
-void ReadingReceiver::handle_request_clock(const StreamClock& clock, ControllerRecord& record) {
-  if (record.clock_origin == PumpTime{}) record.clock_origin = clock.origin;
-  if (clock.now != Instant{}) origin_.add_sample(clock.now, context_.clock.get_time());
-  if (record.clock_origin != PumpTime{}) update_origin(record);
-}
-
-void ReadingReceiver::start_session(const ControllerRecord& record) {
-  if (record.clock_origin == PumpTime{}) origin_ = {};
-}
-
-bool ReadingReceiver::handle_clock(const StreamClock& clock, ControllerRecord& record) {
-  if (clock.now == Instant{}) return false;
-  origin_.add_sample(clock.now, context_.clock.get_time());
-  update_origin(record);
-  return std::chrono::abs(to_unix_time(record.clock_origin) - to_unix_time(clock.origin)) >
-         kMaxOriginError;
-}
-
-void ReadingReceiver::handle_query(const BackfillQuery& query, const StreamClock& clock,
-                                   ControllerRecord& record) {
-  LossAccount& losses = record.losses;
-  const SequenceNumber stored_end = find_stored_range(query.first, record).end;
-  losses.record_stream(query.first.sequence, stored_end);
-  // A restored copy does not know whether another successor has counted a revoked pump's messages.
-  const bool may_be_counted = copy_epoch_ == context_.revocations.get_state().epoch;
-  if ((may_be_counted && losses.skip_foreign_loss(query)) || losses.has_uncounted_loss(query))
-    stage_uncounted_gap(record);
-  if (query.is_orphan && query.get_range() == kUnverifiedOrphans &&
-      losses.orphans.count_missing(kUnverifiedOrphans) > 0) {
-    stage_unverified_gap(record);
-  }
-  // A restored copy has messages of this pump, so its original may have sent further ones.
-  if (query.is_refill && !is_orphan_marker(query.get_range()) &&
-      losses.disk.copy_begin > SequenceNumber{} && losses.accounted.get_ranges().empty() &&
-      std::exchange(is_first_contact_unlikely_, false)) {
-    stage_uncounted_gap(record);
-  }
-  const std::size_t lost_count = losses.record_query(query);
-  if (query.is_refill && query.first.sequence < query.end)
-    check_acknowledged_message(query.first, record);
-  stage_gap(query.is_orphan ? record.position : query.first, lost_count);
-  if (query.is_refill && lost_count > 0) writes_.stage_message_loss(controller_);
-  backfill_ = {};
-  if (query.first.stream == record.last_stored.stream)
-    ordered_mark_ = {losses.disk.boot_id, query.first};
-  const bool is_offered = query.offers_messages && query.first.sequence < query.end;
-  // No stream of the controller is open at a former pump, so its refill can move the position.
-  if (is_offered && query.is_refill && record.is_backfill_only &&
-      stored_end == query.first.sequence)
-    open_refill(query.first, clock, record);
-  if (query.offers_messages) backfill_ = {query.first, query.end, clock, query.is_refill};
-  writes_.stage_controller(controller_, record);
-}
-
-void ReadingReceiver::open_refill(MessageId first, const StreamClock& clock,
-                                  ControllerRecord& record) {
-  StreamRequest request{.first = first, .expected_position = record.position};
-  if (clock.origin != PumpTime{})
-    request.earliest_send_time = to_pump_time(to_unix_time(clock.origin) + clock.head_time);
-  const auto& [boot_id, mark] = ordered_mark_;
-  const bool follows_mark = boot_id == record.losses.disk.boot_id &&
-                            mark.stream == record.last_stored.stream &&
-                            mark.sequence <= first.sequence;
-  // A stream that opened as unordered would stay so when the controller returns.
-  if (record.last_stored == MessageId{} || follows_mark || follows_last_stored(request, record))
-    handle_request(request, clock, record);
-}
-
-std::optional<MessageId> ReadingReceiver::find_backfill_id(const UpHeader& header) const {
-  const MessageId id = backfill_.position;
-  if (id.sequence >= backfill_.end || !header.is_message() ||
-      header.sequence_bits != truncate_sequence(id.sequence)) {
-    return std::nullopt;
-  }
-  return id;
-}
-
-void ReadingReceiver::handle_backfill_message(const UpHeader& header, const Payload& payload,
-                                              ControllerRecord& record) {
-  if (!writes_.has_message_capacity()) return;
-  const MessageId id = backfill_.position;
-  StreamClock& clock = backfill_.clock;
-  backfill_.position.sequence = id.sequence + 1;
-  if (record.is_backfill_only && backfill_.is_refill && id == record.position) {
-    writes_.stage_message_loss(controller_);
-    store_message({header, payload}, record);
-    if (record.last_stored == id) ordered_mark_ = {record.losses.disk.boot_id, id};
-    return;
-  }
-  clock.head_time = expand_send_time(header.send_time_bits, clock.head_time);
-  record.losses.record_stored(id.sequence, id.sequence + 1);
-  writes_.stage_controller(controller_, record);
-  if (find_stored_range(id, record).contains_message(id)) return;
-  if (backfill_.is_refill) writes_.stage_message_loss(controller_);
-  stage_recovery(id, record);
-  // An old valve report says nothing about the valve's present position.
-  if (header.type != SegmentType::kUpValve) {
-    writes_.stage_message({.source = controller_,
-                           .id = id,
-                           .kind = MessageKind::kUnordered,
-                           .payload = payload,
-                           .sent_at = convert_send_time(clock.origin, clock.head_time)});
-  }
-  record.stored_ranges.add_range({id, id.sequence + 1});
-  record.unordered_ranges.add_range({id, id.sequence + 1});
-}
-
-MessageRange ReadingReceiver::find_stored_range(MessageId first,
-                                                const ControllerRecord& record) const {
-  MessageRangeSet ranges = record.stored_ranges;
-  ranges.add_range(make_range(record.open_bounds, record.position));
-  if (const auto closed = writes_.find_closed_stream(controller_, first.stream))
-    ranges.add_range(make_range(closed->bounds, closed->end));
-  return {first, ranges.find_end(first)};
-}
-
-void ReadingReceiver::store_message(const BufferedMessage& message, ControllerRecord& record) {
-  const bool is_ordered = record.position.sequence < record.open_bounds.ordered_end;
-  MessageKind kind = is_ordered ? MessageKind::kApplication : MessageKind::kUnordered;
+void ReadingReceiver::store_message(const BufferedMessage& message) {
+  RangeRequest& request = state_.request;
+  const MessageId id = request.position;
+  MessageKind kind = request.is_ordered ? MessageKind::kApplication : MessageKind::kUnordered;
   // A valve report names its command, so its order does not matter.
   if (message.header.type == SegmentType::kUpValve) kind = MessageKind::kValve;
-  const PumpTime sent_at = compute_send_time(message.header, record);
-  if (kind != MessageKind::kValve && sent_at != PumpTime{})
+  const PumpTime now = context_.get_pump_time();
+  const PumpTime sent_at = times_.take_send_time(message.header);
+  if (kind != MessageKind::kValve && sent_at != PumpTime{}) {
     context_.demand.record_reading(controller_,
                                    std::chrono::floor<std::chrono::seconds>(to_unix_time(sent_at)),
-                                   to_unix_time(context_.get_pump_time()) - to_unix_time(sent_at));
-  // A refill can reopen a stream before its backfilled messages.
-  const SequenceNumber next = record.position.sequence + 1;
-  if (!record.stored_ranges.contains_message(record.position)) {
-    if (record.position_disk_id == record.losses.disk.id) stage_recovery(record.position, record);
-    if (!is_ordered) record.unordered_ranges.add_range({record.position, next});
-    writes_.stage_message({.source = controller_,
-                           .id = record.position,
-                           .kind = kind,
-                           .payload = message.payload,
-                           .sent_at = sent_at});
+                                   to_unix_time(now) - to_unix_time(sent_at));
   }
-  if (is_ordered) {
-    record.last_stored = record.position;
-    record.last_stored_disk_id = record.position_disk_id;
-    record.last_stored_origin =
-        record.clock_origin != PumpTime{} ? record.clock_origin : record.opened_at;
+  InboxMessage stored{.source = controller_,
+                      .id = id,
+                      .kind = kind,
+                      .payload = message.payload,
+                      .sent_at = sent_at};
+  if (sent_at != PumpTime{}) stored.sent_error = state_.sent_error;
+  writes_.stage_message(stored);
+  request.position.sequence = id.sequence + 1;
+  load_table().append_message({controller_, id, request.position.sequence,
+                               request.is_ordered ? RangeState::kStored : RangeState::kUnordered,
+                               context_.identity.get_id(), sent_at, sent_at, now});
+  if (request.is_ordered) {
+    state_.last_ordered = id;
+    state_.order_boot_id = record_.report.boot_id;
+    state_.order_sequence = id.sequence;
   }
-  if (record.position_disk_id == record.losses.disk.id)
-    record.losses.record_stored(record.position.sequence, next);
-  record.position.sequence = next;
-  writes_.stage_controller(controller_, record);
+  writes_.stage_controller(controller_, record_);
 }
 
-PumpTime ReadingReceiver::compute_send_time(const UpHeader& header, ControllerRecord& record) {
-  record.position_time = expand_send_time(header.send_time_bits, record.position_time);
-  if (header.is_fresh) origin_.add_sample(Instant{record.position_time}, context_.clock.get_time());
-  update_origin(record);
-  return convert_send_time(record.clock_origin, record.position_time);
+void ReadingReceiver::handle_state_change(bool is_owner, std::span<const MessageId> discarded_ids) {
+  RangeTable& table = load_table();
+  const ReadingRange open_range = state_.open_range;
+  for (const MessageId id : discarded_ids) {
+    // Nobody has missed the newest messages of an open range, which no pump has acknowledged.
+    if (state_.request.end == kNoEnd && is_same_series(id.stream, state_.request.position.stream) &&
+        id.sequence >= state_.request.begin) {
+      table.erase_range(id.stream, id.sequence, id.sequence + 1);
+    } else {
+      table.assign_range({controller_,
+                          id,
+                          id.sequence + 1,
+                          RangeState::kMissing,
+                          context_.identity.get_id(),
+                          {},
+                          {},
+                          context_.get_pump_time()});
+    }
+  }
+  const bool needs_inventory =
+      RangeClassifier(context_, table, controller_, is_owner).apply_state();
+  state_.request.needs_inventory |= needs_inventory;
+  if (needs_inventory || state_.open_range != open_range)
+    writes_.stage_controller(controller_, record_);
 }
 
-PumpTime ReadingReceiver::convert_send_time(PumpTime origin, Uptime uptime) const {
-  // The uptime is rounded down.
-  const Duration sent_at = to_unix_time(origin) + uptime + 500ms;
-  const Duration now = context_.wall_clock.get_wall_time().time_since_epoch();
-  // A time in the future shows that the wall clock was wrong then, or is wrong now.
-  if (origin == PumpTime{} || sent_at > now + 2 * kMaxOriginError) return {};
-  // The origin was stored while the wall clock was unset.
-  const Duration earliest = kEarliestValidWallTime.time_since_epoch();
-  if (sent_at < earliest && now >= earliest) return {};
-  return to_pump_time(std::min(sent_at, now));
-}
-
-void ReadingReceiver::update_origin(ControllerRecord& record) const {
-  record.clock_origin = origin_.estimate_origin(record.clock_origin, context_.clock.get_time(),
-                                                context_.wall_clock.get_wall_time());
+RangeTable& ReadingReceiver::load_table() {
+  if (!table_) table_.emplace(writes_, controller_, state_.open_range);
+  return *table_;
 }
 
 }  // namespace fieldmesh

@@ -16,8 +16,7 @@ std::optional<Diagnostics> make_diagnostics(const ControllerRecord& record) {
   Diagnostics diagnostics{
       .report = record.report, .reported_at = record.reported_at, .cloned_at = record.cloned_at};
   DeviceReport& report = diagnostics.report;
-  const SequenceNumber position = record.position.sequence;
-  diagnostics.refill_count = record.losses.count_expected();
+  const SequenceNumber position = record.readings.request.position.sequence;
   if (position >= report.first_queued && report.queued_count > 0) {
     const std::size_t remaining_count =
         report.queued_count -

@@ -81,7 +81,7 @@ std::optional<LegacyRecord> parse_legacy_record(ByteView bytes) {
   record.keys = {reader.read_array<SymmetricKey>(), reader.read_array<SymmetricKey>()};
   record.highest_counter = reader.read_u16();
   const MessageId position = read_message_id(reader);
-  record.last_stored = read_message_id(reader);
+  record.readings.last_ordered = read_message_id(reader);
   const SequenceNumber begin{reader.read_u32()};
   const SequenceNumber ordered_end{reader.read_u32()};
   skip_bytes(reader, kLegacyTimeBytes);  // When the stream was opened

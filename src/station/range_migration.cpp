@@ -251,7 +251,11 @@ std::string make_range_migration(const Database& database, int version) {
     }
     SourceMigration(database, version, source, *legacy)
         .append_statements(kMaxSampleCount / source_count, last_pruned > 0, sql);
+    fmt::format_to(std::back_inserter(sql),
+                   "UPDATE controllers SET state = x'{:02x}' WHERE id = {};",
+                   fmt::join(encode_controller_row(source, legacy->record).bytes, ""), source);
   }
+  sql += "DROP TABLE closed_streams;";
   // On a full disk, further pruning can precede these statements and outdate the samples.
   return sql + fmt::format(
                    "REPLACE INTO pruned_series SELECT source, stream >> {0} << {0} AS series, "

@@ -69,33 +69,6 @@ void write_move_history(Database& database, const MoveHistory& history) {
       history.table_version, bytes);
 }
 
-void write_gap(Database& database, const MessageGap& gap, WallTime now) {
-  if (gap.is_unique() && database.query_integer<bool>(
-                             "SELECT EXISTS (SELECT 1 FROM gaps WHERE source = ?)", gap.source)) {
-    return;
-  }
-  if (!gap.is_recovery) {
-    database.execute_statement("INSERT INTO gaps VALUES (?, ?, ?, ?, ?)", gap.source,
-                               gap.next.stream, gap.next.sequence, gap.message_count, now);
-    database.execute_statement("UPDATE loss_totals SET lost_count = lost_count + ?",
-                               gap.message_count);
-    return;
-  }
-  // A row with the count 0 stands for an unknown count.
-  const auto row_id = database.query_integer<std::int64_t>(
-      "SELECT coalesce(max(rowid), 0) FROM gaps WHERE source = ? AND message_count > 0",
-      gap.source);
-  if (row_id == 0) return;
-  database.execute_statement("UPDATE loss_totals SET recovered_count = recovered_count + 1");
-  database.execute_statement("DELETE FROM gaps WHERE rowid = ? AND message_count = 1", row_id);
-  database.execute_statement("UPDATE gaps SET message_count = message_count - 1 WHERE rowid = ?",
-                             row_id);
-  database.execute_statement(
-      "INSERT INTO recovered_messages VALUES (?, 1) "
-      "ON CONFLICT DO UPDATE SET message_count = message_count + 1",
-      gap.source);
-}
-
 }  // namespace
 
 SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintmax_t reserved_bytes)
@@ -128,11 +101,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
       for (const auto& [id, bytes] : batch.controllers) {
         database_.execute_statement("REPLACE INTO controllers VALUES (?, ?)", id, bytes);
       }
-      for (const auto& [source, end, bounds] : batch.closed_streams) {
-        database_.execute_statement("REPLACE INTO closed_streams VALUES (?, ?, ?, ?, ?)", source,
-                                    end.stream, bounds.begin, bounds.ordered_end, end.sequence);
-      }
-      for (const MessageGap& gap : batch.gaps) write_gap(database_, gap, clock_.get_wall_time());
+
       record_valve_changes(database_, batch, last_cursor_);
       for (const Command& command : batch.commands) upsert_command(command);
       for (const auto& [destination, request_id] : batch.cancels) {
@@ -314,31 +283,6 @@ std::optional<ControllerRow> SqlitePumpStore::find_controller(NodeId id) const {
   if (!query.fetch_row()) return std::nullopt;
   const ByteView state = query.get_blob(0);
   return ControllerRow{id, {state.begin(), state.end()}};
-}
-
-std::optional<ClosedStream> SqlitePumpStore::find_closed_stream(NodeId source,
-                                                                StreamId stream) const {
-  Query query = database_.start_query(
-      "SELECT end_sequence, begin_sequence, ordered_end FROM closed_streams "
-      "WHERE source = ? AND stream = ?",
-      source, stream);
-  if (!query.fetch_row()) return std::nullopt;
-  return ClosedStream{source,
-                      {stream, query.get_integer<SequenceNumber>(0)},
-                      {query.get_integer<SequenceNumber>(1), query.get_integer<SequenceNumber>(2)}};
-}
-
-std::vector<MessageRange> SqlitePumpStore::list_closed_ranges(NodeId source) const {
-  Query query = database_.start_query(
-      "SELECT stream, begin_sequence, end_sequence FROM closed_streams WHERE source = ?1 UNION ALL "
-      "SELECT stream, max(sequence - message_count, 0), sequence FROM gaps WHERE source = ?1",
-      source);
-  std::vector<MessageRange> ranges;
-  while (query.fetch_row()) {
-    ranges.push_back({{query.get_integer<StreamId>(0), query.get_integer<SequenceNumber>(1)},
-                      query.get_integer<SequenceNumber>(2)});
-  }
-  return ranges;
 }
 
 std::optional<Command> SqlitePumpStore::find_command(NodeId destination, MessageId id) const {

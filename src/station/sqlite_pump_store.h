@@ -37,8 +37,6 @@ class SqlitePumpStore final : public PumpStore {
   HeardDeviceMap load_heard_devices() const override;
   std::vector<ReadingRange> load_ranges(NodeId source) const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
-  std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const override;
-  std::vector<MessageRange> list_closed_ranges(NodeId source) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;
   std::vector<Command> list_valve_commands(NodeId destination,
                                            std::size_t max_count) const override;

@@ -32,7 +32,11 @@ std::vector<StoredInterval> load_coverage(const Database& database, NodeId sourc
   Query record =
       database.start_query("SELECT (SELECT state FROM controllers WHERE id = ?)", source);
   record.fetch_row();
-  const std::vector<ReadingRange> ranges = load_ranges(database, source);
+  std::vector<ReadingRange> ranges = load_ranges(database, source);
+  if (const ByteView bytes = record.get_blob(0); !bytes.empty()) {
+    const ControllerRow row{source, {bytes.begin(), bytes.end()}};
+    apply_open_range(parse_controller_row(row).readings.open_range, ranges);
+  }
   const PrunedPrefixes prefixes = load_pruned_prefixes(database, source);
   std::vector<StoredInterval> intervals;
   for (const CoverageInterval& interval : compute_coverage(ranges))

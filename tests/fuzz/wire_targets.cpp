@@ -1,9 +1,9 @@
 // The core's stateless parsers. Each input is given to all of them.
 #include "core/epoch/key_offer.h"
 #include "core/link/confirmer.h"
+#include "core/transport/control_message.h"
 #include "core/transport/device_report.h"
 #include "core/transport/session_handshake.h"
-#include "core/transport/stream_control.h"
 #include "core/valve/valve_segment.h"
 #include "fuzz/fuzz_target.h"
 #include "mesh/node_device.h"
@@ -52,7 +52,8 @@ void run_wire_input(ByteView input) {
   if (input.size() <= kMaxLinkPayloadBytes) parse_link_payload(input);
   if (input.size() <= kMaxSegmentBytes) parse_segment(input);
   check_round_trip(input, parse_certificate, encode_certificate);
-  check_round_trip(input, parse_stream_control, encode_stream_control);
+  check_round_trip(input, parse_up_control, encode_up_control);
+  check_round_trip(input, parse_down_control, encode_down_control);
   check_round_trip(input, parse_ping_reply, encode_ping_reply);
   check_round_trip(input, parse_valve_command, encode_valve_command);
   check_round_trip(input, parse_valve_request, encode_valve_request);

@@ -83,43 +83,6 @@ TYPED_TEST(PumpStoreContract, ReplacesControllerRowsById) {
   EXPECT_THAT(rows[1].bytes, ElementsAre(0, 4));
 }
 
-TYPED_TEST(PumpStoreContract, FindsClosedStreamsBySourceAndStream) {
-  for (const SequenceNumber end : {SequenceNumber{5}, SequenceNumber{0}}) {
-    const ClosedStream closed{NodeId{7}, {kStream, end}, {SequenceNumber{2}, SequenceNumber{3}}};
-    ASSERT_TRUE(this->store->commit_batch({.closed_streams = {closed}}));
-    this->reopen_store();
-    EXPECT_EQ(this->store->find_closed_stream(NodeId{7}, kStream), closed);
-  }
-  EXPECT_FALSE(this->store->find_closed_stream(NodeId{8}, kStream));
-  EXPECT_FALSE(this->store->find_closed_stream(NodeId{7}, StreamId{1}));
-}
-
-TYPED_TEST(PumpStoreContract, ListsTheClosedStreamsAndGapsOfOneSource) {
-  const MessageId end{kStream, SequenceNumber{5}};
-  const MessageId next{kStream, SequenceNumber{9}};
-  ASSERT_TRUE(this->store->commit_batch(
-      {.closed_streams = {{NodeId{7}, end, {SequenceNumber{2}}}, {NodeId{8}, end, {}}},
-       .gaps = {{NodeId{7}, next, 3}, {NodeId{7}, end, 6}, {NodeId{8}, next, 1}}}));
-  this->reopen_store();
-  std::set<std::pair<std::uint32_t, std::uint32_t>> ranges;
-  for (const MessageRange& range : this->store->list_closed_ranges(NodeId{7}))
-    ranges.emplace(to_underlying(range.first.sequence), to_underlying(range.end));
-  EXPECT_THAT(ranges, ElementsAre(std::pair(0U, 5U), std::pair(2U, 5U), std::pair(6U, 9U)));
-}
-
-TYPED_TEST(PumpStoreContract, RecoveryShrinksTheLastGapOfItsSource) {
-  const MessageId next{kStream, SequenceNumber{9}};
-  const MessageGap recovery{NodeId{7}, next, 1, /*is_recovery=*/true};
-  ASSERT_TRUE(this->store->commit_batch(
-      {.gaps = {
-           {NodeId{7}, next, 3}, {NodeId{7}, next, 1}, {NodeId{8}, next, 1}, recovery, recovery}}));
-  this->reopen_store();
-  const std::vector<MessageRange> ranges = this->store->list_closed_ranges(NodeId{7});
-  ASSERT_EQ(ranges.size(), 1U);
-  EXPECT_EQ(ranges[0].first.sequence, SequenceNumber{7});
-  EXPECT_EQ(this->store->list_closed_ranges(NodeId{8}).size(), 1U);
-}
-
 TYPED_TEST(PumpStoreContract, UpdatesCommandsWithoutReorderingThem) {
   ASSERT_TRUE(this->store->commit_batch(
       {.commands = {make_command(9, 30), make_command(7, 20), make_command(8, 10)}}));

@@ -129,14 +129,5 @@ TEST_F(SqlitePumpStoreTest, DamagedRowThrowsInsteadOfAppearingAbsent) {
   EXPECT_THROW(store->read_inbox(InboxCursor{0}), DatabaseError);
 }
 
-TEST(RecoveredMessagesTest, CountsOnlyWhatAGapHadCounted) {
-  SqliteFixture fixture;
-  const MessageGap recovery{.source = NodeId{7}, .message_count = 1, .is_recovery = true};
-  ASSERT_TRUE(fixture.store->commit_batch(
-      {.gaps = {{.source = NodeId{7}, .message_count = 2}, recovery, recovery, recovery}}));
-  const Database database(fixture.path, Database::Access::kReadOnly);
-  EXPECT_EQ(database.query_integer<int>("SELECT message_count FROM recovered_messages"), 2);
-}
-
 }  // namespace
 }  // namespace fieldmesh::station

@@ -15,7 +15,7 @@ bool MessageStoreModel::apply_action(MessageStore& store, Action action, std::si
           action == Action::kFail ? MessageState::kFailed : MessageState::kAcknowledged;
       if (size == 0 || first_queued == outbox.size()) return true;
       outbox[first_queued++].state = state;
-      return store.settle_outbox(state, PumpTime{first_queued});
+      return store.settle_outbox(state);
     }
     case Action::kOpenStream:
       if (marks.full()) marks.erase(marks.begin());
@@ -54,7 +54,6 @@ std::string MessageStoreModel::find_difference(const MessageStore& store,
     const auto message = store.read_outbox(to_sequence(index));
     if (!message || message->id != MessageId{kModelStream, to_sequence(index)} ||
         message->state != outbox[index].state || message->kind != MessageKind::kValve ||
-        message->boot_time != PumpTime{index < first_queued ? index + 1 : 0} ||
         !equal(message->payload, make_payload(index, outbox[index].size))) {
       return "outbox message " + std::to_string(index);
     }

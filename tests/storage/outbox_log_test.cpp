@@ -11,7 +11,6 @@ namespace {
 
 /// Ten hours at one every 30 s, and a margin for valve reports.
 constexpr std::size_t kMinReadingCount = 1240;
-constexpr PumpTime kBootTime{77};
 
 tl::expected<MessageId, SendError> append_reading(OutboxLog& log, StreamId stream = kModelStream) {
   const std::uint32_t sequence = to_underlying(log.get_range().end);
@@ -26,7 +25,7 @@ std::size_t count_queued(const OutboxLog& log) {
 
 void settle_readings(OutboxLog& log, std::size_t max_count) {
   for (max_count = std::min(max_count, count_queued(log)); max_count > 0; --max_count)
-    ASSERT_TRUE(log.settle_message(MessageState::kAcknowledged, kBootTime));
+    ASSERT_TRUE(log.settle_message(MessageState::kAcknowledged));
 }
 
 /// The parameter is the number of settlements per 4 readings, between two outages.
@@ -49,34 +48,40 @@ TEST_P(OutboxCapacityTest, HoldsTenHoursQueuedOrSettled) {
   }
 }
 
-TEST(OutboxLogTest, EachSettledMessageKeepsItsStateAndBootTime) {
+TEST(OutboxLogTest, EachSettledMessageKeepsItsState) {
   MemoryFlash flash;
   OutboxLog log(flash);
   constexpr std::array kStates{MessageState::kAcknowledged, MessageState::kFailed,
                                MessageState::kUnordered};
-  const auto get_boot_time = [](std::uint32_t sequence) { return PumpTime{sequence / 500}; };
   for (std::uint32_t sequence = 0; sequence < 2200; ++sequence) {
     ASSERT_TRUE(append_reading(log, StreamId{sequence / 500}));
     if (sequence < 30) continue;
-    ASSERT_TRUE(log.settle_message(kStates[(sequence - 30) % 3], get_boot_time(sequence - 30)));
+    ASSERT_TRUE(log.settle_message(kStates[(sequence - 30) % 3]));
   }
   const OutboxLog reloaded(flash);
   ASSERT_EQ(reloaded.get_range().first_queued, SequenceNumber{2170});
   for (std::uint32_t sequence = 1000; sequence < 2170; ++sequence) {
     const OutboxMessage message = reloaded.read_message(SequenceNumber{sequence}).value();
     ASSERT_EQ(message.state, kStates[sequence % 3]) << sequence;
-    ASSERT_EQ(message.boot_time, get_boot_time(sequence)) << sequence;
   }
 }
 
-TEST(OutboxLogTest, OldestMessageKeepsItsBootTimeThroughEvictions) {
+TEST(OutboxLogTest, RunsEndAtAnotherSeriesAndAtEvictedMessages) {
+  constexpr StreamId kSeries{1U << kStreamIndexBitCount};
+  constexpr StreamId kOtherSeries{2U << kStreamIndexBitCount};
   MemoryFlash flash;
   OutboxLog log(flash);
-  for (int count = 0; count < 1500; ++count) {
-    ASSERT_TRUE(append_reading(log));
+  for (std::uint32_t sequence = 0; sequence < 1500; ++sequence) {
+    const StreamId stream{to_underlying(kSeries) + sequence / 100};
+    ASSERT_TRUE(append_reading(log, sequence < 1400 ? stream : kOtherSeries));
     settle_readings(log, 1);
-    ASSERT_EQ(log.read_message(log.get_range().oldest).value().boot_time, kBootTime);
   }
+  const auto [oldest, first_queued, end] = log.get_range();
+  EXPECT_EQ(log.find_run({}, end).stream, kUnknownStream);
+  EXPECT_EQ(log.find_run({}, end).end, oldest);
+  EXPECT_EQ(log.find_run(oldest, end).stream, log.read_message(oldest).value().id.stream);
+  EXPECT_EQ(log.find_run(oldest, end).end, SequenceNumber{1400});
+  EXPECT_EQ(log.find_run(SequenceNumber{1400}, SequenceNumber{1450}).end, SequenceNumber{1450});
 }
 
 RC_GTEST_PROP(OutboxLogTest, FaultsLoseNoMessageOrSettlementAndInventNoLoss, ()) {
@@ -90,7 +95,7 @@ RC_GTEST_PROP(OutboxLogTest, FaultsLoseNoMessageOrSettlementAndInventNoLoss, ())
     bool is_outcome_unknown = false;
     while (!flash.has_lost_power()) {
       if (first_queued < end && *rc::gen::arbitrary<bool>()) {
-        first_queued += log.settle_message(MessageState::kAcknowledged, kBootTime) ? 1 : 0;
+        first_queued += log.settle_message(MessageState::kAcknowledged) ? 1 : 0;
       } else if (const auto id = append_reading(log)) {
         ++end;
         is_outcome_unknown = false;
@@ -142,7 +147,7 @@ TEST(OutboxLogTest, FullOutboxSettlesAfterFailedAppendsHaveUsedItsReserve) {
   finish_maintenance(log);
   for (int count = 0; count < 600 && count_queued(log) >= kMinReadingCount; ++count) {
     flash.inject_io_errors(0, count == 300 ? 0 : 1);
-    std::ignore = log.settle_message(MessageState::kAcknowledged, PumpTime{count + 1U});
+    std::ignore = log.settle_message(MessageState::kAcknowledged);
   }
   flash.inject_io_errors(0, 0);
   settle_readings(log, SIZE_MAX);
@@ -213,7 +218,7 @@ TEST(OutboxLogTest, GapOfAnyLengthCostsOneScanAndOneSettlement) {
   const FlashCounters before = flash.get_counters();
   for (std::uint32_t sequence = 14'999; sequence > 0; --sequence)
     ASSERT_FALSE(log.read_message(SequenceNumber{sequence}));
-  ASSERT_TRUE(log.settle_message(MessageState::kFailed, {}));
+  ASSERT_TRUE(log.settle_message(MessageState::kFailed));
   EXPECT_LT(flash.get_counters().read_byte_count - before.read_byte_count, kFlashPageBytes);
   EXPECT_EQ(log.get_range().first_queued, SequenceNumber{15'000});
   EXPECT_EQ(OutboxLog(flash).read_message(SequenceNumber{15'000}).value().state,

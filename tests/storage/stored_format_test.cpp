@@ -65,14 +65,13 @@ TEST(StoredFormatTest, Messages) {
   FlashMessageStore store(flash);
   ASSERT_TRUE(store.append_outbox(kId.stream, MessageKind::kApplication, to_bytes("hi"),
                                   {0xABC, TimeAnchor{Uptime{0x1ABC}, PumpTime{0x0102030405}}}));
-  ASSERT_TRUE(store.settle_outbox(MessageState::kAcknowledged, PumpTime{0x0A0B0C0D0E}));
+  ASSERT_TRUE(store.settle_outbox(MessageState::kAcknowledged));
   ASSERT_TRUE(store.save_inbox_marks(InboxMarks(std::array{InboxMark{kId}})));
   ASSERT_TRUE(store.append_inbox(NodeId{3}, kId, MessageKind::kValve, to_bytes("hi")));
   ASSERT_TRUE(store.save_valve_record(ValveRecord(to_bytes("v"))));
   EXPECT_EQ(dump_region(flash, kOutboxRegion),
             "0105040000000000d48f5e5e"
-            "8519010203040506070800000000e8bc00001abc01020304056869008b508234ff2c6f31"
-            "060a00000000020a0b0c0d0e07696619");
+            "8519010203040506070800000000e8bc00001abc01020304056869008b508234e12c6f30");
   EXPECT_EQ(dump_region(flash, kInboxRegion),
             "010504000000000054f39555"
             "081500000000000000000101020304050607080000000500fef39ca6"

@@ -189,14 +189,15 @@ TEST_F(DiskFaultTest, RefillFromABackupAfterANewerDiskIsStoredOnceAsUnordered) {
   EXPECT_EQ(pump.read_numbers(MessageKind::kUnordered), make_numbers(0, 4));
 }
 
-TEST_F(DiskFaultTest, RefillFromANewerDiskThanThePumpsBackupIsOrdered) {
+TEST_F(DiskFaultTest, OnlyTheRunningBootOfADiskThatThePumpsBackupLacksIsOrdered) {
   send_readings_across_boots(1, 2);
   const Disk snapshot = pump.disk;
   controller.restart_node(Disk{});
   send_readings_across_boots(3, 2);
   pump.restart_node(snapshot);
   run_for(90s);
-  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 8));
+  EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(0, 1, 6, 7));
+  EXPECT_EQ(pump.read_numbers(MessageKind::kUnordered), make_numbers(2, 6));
 }
 
 TEST_F(DiskFaultTest, ReplacementDiskThatRestartsBeforeItsFirstSessionLosesNothing) {

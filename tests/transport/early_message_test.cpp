@@ -99,23 +99,24 @@ TEST_F(EarlyMessageTest, HeldMessagesOfARevokedControllerAreNotStored) {
 }
 
 TEST_F(EarlyMessageTest, ReceiptDoesNotSettleAMessageOfAnUnansweredRequest) {
-  // The snapshot has message 0, which the pump stores, and message 1, which it does not get.
+  // The snapshot has message 0, which the pump stores, and the next two, which it does not get.
   path.settings.drop_filter = drop_downward;
   controller.send_messages(1);
   run_for(100ms);
-  controller.send_messages(1);
+  controller.send_messages(2);
   const Disk snapshot = controller.disk;
   path.settings.drop_filter = nullptr;
   controller.restart_node(Disk{});
   controller.send_messages(1);
   run_for(10s);
 
-  // The first request settles message 0. The second opens the stream as unordered, and takes the
-  // controller's last capacity. Its answer is lost.
+  // The first page settles message 0. The second opens an unordered range, and its early message
+  // takes the controller's last capacity. Its answer is lost.
   controller.restart_node(snapshot);
   path.history.clear();
   path.settings.drop_filter = [this](const Datagram& datagram) {
     if (path.count_segments(SegmentType::kUpControl) < 2) return false;
+    if (datagram.has_type(SegmentType::kUpControl)) return false;
     path.settings.has_capacity = drop_downward(datagram);
     return datagram.has_type(SegmentType::kDownControl);
   };
@@ -136,7 +137,7 @@ TEST_F(EarlyMessageTest, ReceiptDoesNotSettleAMessageOfAnUnansweredRequest) {
 
   path.settings = {};
   run_for(10s);
-  EXPECT_THAT(controller.unordered, ElementsAre(1));
+  EXPECT_THAT(controller.unordered, ElementsAre(1, 2));
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // A pump whose store refuses every commit.
-#include "transport/testbed.h"
+#include "transport/reading_oracles.h"
 
 namespace fieldmesh::test {
 namespace {
@@ -52,7 +52,7 @@ TEST_F(FailingStoreTest, RestartAfterAHandshakeLosesNothing) {
   pump.restart_node();
   run_for(120s);
   EXPECT_EQ(pump.read_numbers(), make_numbers(0, 7));
-  EXPECT_TRUE(pump.disk.pump_store.get_gaps().empty());
+  EXPECT_TRUE(list_alarms(pump).empty());
 }
 
 }  // namespace

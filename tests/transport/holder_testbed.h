@@ -1,7 +1,7 @@
 // A controller that moves among several pumps.
 #pragma once
 
-#include "transport/testbed.h"
+#include "transport/reading_oracles.h"
 
 namespace fieldmesh::test {
 
@@ -19,12 +19,13 @@ struct HolderTestbed : Testbed {
     for (Pump* node : pumps) node->apply_order(order);
     controller.apply_order(order);
   }
-  void move_controller(const Pump& destination) {
+  SignedOrder sign_move(const Pump& destination) {
     current_pump_id = destination.identity.get_id();
     AssignmentMap table;
     if (current_pump_id != kPumpId) table = {{kControllerId, current_pump_id}};
-    apply_order(environment.authority.sign_assignments(table, {}).value());
+    return environment.authority.sign_assignments(table, {}).value();
   }
+  void move_controller(const Pump& destination) { apply_order(sign_move(destination)); }
   void revoke_pump(const Pump& revoked) {
     const NodeId id = revoked.identity.get_id();
     apply_order(environment.authority.sign_revocation({&id, 1}).value());
@@ -50,20 +51,22 @@ struct HolderTestbed : Testbed {
     return numbers;
   }
   static std::size_t count_lost_messages(const Pump& node) {
-    std::size_t count = 0;
-    for (const MessageGap& gap : node.disk.pump_store.get_gaps()) count += gap.message_count;
-    return count;
+    return count_covered_messages(node, CoverageState::kMissing);
   }
-  static bool has_uncounted_gap(const Pump& node, NodeId source = kControllerId) {
-    return std::ranges::any_of(node.disk.pump_store.get_gaps(), [source](const MessageGap& gap) {
-      return gap.source == source && gap.message_count == 0;
-    });
+
+  /// Returns the controller's intact records in `region`, oldest first. Only `type` if it is given.
+  std::vector<LogPosition> list_records(FlashRegion region, std::optional<RecordType> type = {}) {
+    const RecordLog log(controller.disk.flash, region, 0);
+    std::vector<LogPosition> positions;
+    for (auto record = log.find_record(0); record; record = log.find_record(record->get_end())) {
+      if (record->type == type.value_or(record->type)) positions.push_back(record->position);
+    }
+    return positions;
   }
-  /// True if the gaps of `node` would raise `readings_lost`.
-  static bool claims_loss(const Pump& node) {
-    return std::ranges::any_of(node.disk.pump_store.get_gaps(), [](const MessageGap& gap) {
-      return gap.next.sequence != kUnverifiedGapSequence;
-    });
+  void corrupt_record_at(FlashRegion region, LogPosition position) {
+    const std::size_t offset = position % (region.page_count * kFlashPageBytes);
+    controller.disk.flash.corrupt_byte(
+        region.first_page * kFlashPageBytes + offset + kRecordHeaderBytes, 1);
   }
 
   std::vector<Pump*> pumps;

@@ -62,7 +62,7 @@ TEST_F(MoveTest, EachPumpGetsAndIsRefilledWithOnlyItsOwnReadings) {
   EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(0, 1, 5, 6, 7));
 }
 
-TEST_F(MoveTest, ReadingsStayOrderedIfTheLogWrapsBeforeTheReturn) {
+TEST_F(MoveTest, EarlierBootsBacklogIsUnorderedIfTheLogHasEvictedThePumpsLastSeries) {
   deliver_readings(1);
   assign_pumps({{kControllerId, kNewPumpId}});
   controller.restart_node();
@@ -71,7 +71,8 @@ TEST_F(MoveTest, ReadingsStayOrderedIfTheLogWrapsBeforeTheReturn) {
   controller.restart_node();
   assign_pumps({});
   deliver_readings(1);
-  EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(0, 2001, 2002));
+  EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(0, 2002));
+  EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), testing::ElementsAre(2001));
 }
 
 TEST_F(MoveTest, ControllerObeysOnlyItsCurrentPump) {
@@ -536,7 +537,7 @@ TEST_F(BackfillTest, ReadingsOfARevokedBorrowerKeepTheirIdsAndSendTimes) {
 
   EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(0, 1, 6, 7, 8));
   ASSERT_EQ(read_unordered(), make_numbers(2, 6));
-  EXPECT_THAT(pump.read_messages(MessageKind::kValve), testing::IsEmpty());
+  EXPECT_THAT(pump.read_messages(MessageKind::kValve), testing::SizeIs(1));
   const auto expected = new_pump.read_messages();
   const auto actual = pump.read_messages(MessageKind::kUnordered);
   for (std::size_t index = 0; index < actual.size(); ++index) {
@@ -562,12 +563,12 @@ TEST_F(BackfillTest, ReadingThatReachedBothPumpsIsNotRepeated) {
 
 TEST_F(BackfillTest, NextReadingAfterABackfillIsOrdered) {
   lend_controller(2);
-  run_for(2min);
+  deliver_readings(1);
   revoke_node(kNewPumpId);
   run_for(2min);
   deliver_readings(1);
   EXPECT_EQ(read_unordered(), make_numbers(0, 2));
-  EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(2));
+  EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(2, 3));
 }
 
 TEST_F(BackfillTest, RefillRepeatsNoBackfilledReading) {
@@ -577,7 +578,7 @@ TEST_F(BackfillTest, RefillRepeatsNoBackfilledReading) {
   run_for(2min);
   revoke_node(kNewPumpId);
   run_for(2min);
-  ASSERT_EQ(read_unordered(), make_numbers(1, 3));
+  ASSERT_EQ(pump.read_numbers(), make_numbers(0, 3));
   controller.restart_node();
   deliver_readings(1);
   EXPECT_EQ(read_sorted_numbers(), make_numbers(0, 4));

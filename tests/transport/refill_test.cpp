@@ -1,4 +1,4 @@
-#include "transport/testbed.h"
+#include "transport/reading_oracles.h"
 
 namespace fieldmesh::test {
 namespace {
@@ -11,9 +11,7 @@ struct RefillTest : SessionTest {
     }
   }
   std::size_t count_lost_messages() const {
-    std::size_t count = 0;
-    for (const MessageGap& gap : pump.disk.pump_store.get_gaps()) count += gap.message_count;
-    return count;
+    return count_covered_messages(pump, CoverageState::kMissing);
   }
 };
 
@@ -44,6 +42,41 @@ TEST_F(RefillTest, ReportsWhatTheLogNoLongerHolds) {
     EXPECT_GT(count_lost_messages(), 200);
     EXPECT_EQ(pump.read_numbers().size() + count_lost_messages(), 1800);
   }
+}
+
+TEST_F(RefillTest, UsesTheWindow) {
+  deliver_readings(1000);
+  path.settings.receipt_delay = {};
+  pump.restart_node(Disk{});
+  while (pump.read_numbers().empty()) run_for(10ms);
+  run_for(100 * 2 * path.settings.latency);  // A tenth of the round trips of one message each.
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 1000));
+}
+
+TEST_F(RefillTest, RestartCostsOnePageHoweverManyBootsTheLogHas) {
+  for (int boot_index = 0; boot_index < 30; ++boot_index) {
+    controller.restart_node();
+    path.history.clear();
+    controller.send_messages(1);
+    run_for(10s);
+    ASSERT_EQ(path.count_segments(SegmentType::kUpControl), 1U);
+  }
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 30));
+}
+
+TEST_F(RefillTest, SteadyReadingsWriteNoRangeAndNoControlSegment) {
+  deliver_readings(100);
+  const std::vector<ReadingRange> rows = pump.disk.pump_store.load_ranges(kControllerId);
+  pump.restart_node();
+  path.history.clear();
+  for (int index = 0; index < 10; ++index) {
+    controller.send_messages(1);
+    run_for(30s);
+  }
+  EXPECT_EQ(pump.disk.pump_store.load_ranges(kControllerId), rows);
+  EXPECT_EQ(count_covered_messages(pump, CoverageState::kComplete), 110U);
+  EXPECT_EQ(path.count_segments(SegmentType::kUpControl), 0U);
+  EXPECT_EQ(path.count_segments(SegmentType::kDownControl), 0U);
 }
 
 TEST_F(RefillTest, ReplacedOrRestoredControllerDiskIsNoGap) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "transport/testbed.h"
 
 namespace fieldmesh::test {
@@ -180,7 +178,7 @@ TEST_F(SendTimeTest, IgnoresADelayedHelloAndADelayedRequestOnALongRoute) {
   }
 }
 
-TEST_F(SendTimeTest, KnownIssueTwoDelaysWithinTheRouteEstimateMakeASendTimeLate) {
+TEST_F(SendTimeTest, ErrorBoundCoversTwoDelaysWithinTheRouteEstimate) {
   start_on_long_route(1);
   for (const SegmentType type : {SegmentType::kHello, SegmentType::kUpControl}) {
     run_until_sent(type);
@@ -189,9 +187,56 @@ TEST_F(SendTimeTest, KnownIssueTwoDelaysWithinTheRouteEstimateMakeASendTimeLate)
     pump.is_paused = false;
   }
   run_for(5min);
-  const auto error =
-      to_wall_time(pump.read_messages().at(0).sent_at).value() - expected_times.at(0).value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(error / 1ms, 1000), "error");
+  const InboxMessage message = pump.read_messages().at(0);
+  const auto error = to_wall_time(message.sent_at).value() - expected_times.at(0).value();
+  EXPECT_GT(error, 5s) << "no node can tell these delays from the route's own latency";
+  EXPECT_GE(message.sent_error, error);
+  EXPECT_LE(message.sent_error, error + 2s);
+}
+
+TEST_F(SendTimeTest, ErrorBoundIsSmallOnAFastRouteAndUnknownForAStoredOrigin) {
+  send_readings(2);
+  EXPECT_GE(pump.read_messages().at(1).sent_error, 1s);
+  EXPECT_LE(pump.read_messages().at(1).sent_error, 1200ms);
+  controller.restart_node();
+  pump.restart_node(Disk{});
+  run_for(1min);
+  EXPECT_NE(pump.read_messages().at(1).sent_at, PumpTime{});
+  EXPECT_EQ(pump.read_messages().at(1).sent_error, 0s);
+}
+
+TEST_F(SendTimeTest, RefillKeepsTheSendTimesOfBootsThatSentOnlyBeforeTheirSessions) {
+  std::vector<WallTime> send_times;
+  for (int boot_index = 0; boot_index < 16; ++boot_index) {
+    controller.restart_node();
+    send_times.push_back(environment.get_wall_time());
+    send_readings(1);
+  }
+  controller.restart_node();
+  pump.restart_node(Disk{});
+  run_for(5min);
+  const auto messages = pump.read_messages();
+  ASSERT_EQ(messages.size(), send_times.size());
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    const auto sent_at = to_wall_time(messages[index].sent_at);
+    ASSERT_TRUE(sent_at) << index;
+    EXPECT_LE(std::chrono::abs(*sent_at - send_times[index]), 1s);
+  }
+}
+
+TEST_F(SendTimeTest, ReadingsThatWaitedInOneQueueDoNotMoveTheClockOrigin) {
+  send_readings(1);
+  pump.restart_node();
+  path.settings.latency = 15s;
+  const WallTime sent_at = environment.get_wall_time();
+  controller.send_messages(8);
+  run_for(1s);
+  path.settings = {};
+  path.settings.drop_filter = drop_upward;
+  run_for(20s);
+  const auto messages = pump.read_messages();
+  ASSERT_EQ(messages.size(), 9U);
+  EXPECT_LE(std::chrono::abs(to_wall_time(messages.back().sent_at).value() - sent_at), 1s);
 }
 
 TEST_F(SendTimeTest, ReplyDatesTheAnsweredHelloOrElseTheFirst) {

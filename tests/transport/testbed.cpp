@@ -4,9 +4,12 @@ namespace fieldmesh::test {
 
 Testbed::Testbed(std::uint64_t seed) : environment(seed) {
   controller.acknowledgement_check = [this](MessageNumber number, MessageKind kind) {
-    EXPECT_TRUE(std::ranges::any_of(list_pumps(),
-                                    [&](auto* node) { return node->has_stored(number, kind); }))
-        << "reading " << number << " is acknowledged, not stored";
+    const auto has_stored = [&](auto* node) {
+      return node->identity.get_id() == controller.transport->get_pump_id() &&
+             node->has_stored(number, kind);
+    };
+    EXPECT_TRUE(std::ranges::any_of(list_pumps(), has_stored))
+        << "R3: reading " << number << " is acknowledged, not stored";
   };
   pump.acknowledgement_check = [this](MessageNumber number, MessageKind kind) {
     EXPECT_TRUE(controller.has_stored(number, kind))

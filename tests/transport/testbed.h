@@ -89,7 +89,6 @@ class TestNode final : public Clock, private Observer {
       record_stored_messages();
       recorded_cursor_ = {};
       disk = *replacement;
-      ++disk_copy_id_;
     }
     transport.reset();
     is_paused = false;
@@ -104,14 +103,7 @@ class TestNode final : public Clock, private Observer {
       transport.emplace(make_context(), disk.pump_store, environment_);
     } else {
       transport.emplace(make_context(), disk.flash);
-      transport->set_disk_copy_id(disk_copy_id_);
     }
-  }
-
-  /// Restarts from `image` of the whole file system, which keeps the copy id.
-  void restart_from_image(const Disk& image) {
-    --disk_copy_id_;
-    restart_node(image);
   }
 
   FakeNetwork& get_network() { return network_; }
@@ -123,6 +115,7 @@ class TestNode final : public Clock, private Observer {
   tl::expected<MessageId, SendError> send_message() {
     const MessageNumber number = next_number_++;
     const auto id = transport->send_message(kPeerId, make_payload(number));
+    failed_write_count += !id && id.error() != SendError::kOutboxFull;
     if (id) {
       EXPECT_TRUE(accepted.emplace(*id, number).second) << "a message id was reused";
     }
@@ -169,6 +162,7 @@ class TestNode final : public Clock, private Observer {
       transport->handle_receipt(datagram.origin, Reader(datagram.bytes).read_array<Receipt>());
     } else {
       transport->handle_segment(datagram.origin, datagram.bytes);
+      if (segment_observer) segment_observer();
     }
   }
   /// Returns the next deadline on the environment's clock. Restarts after a scheduled power loss.
@@ -205,8 +199,11 @@ class TestNode final : public Clock, private Observer {
   std::set<MessageNumber> acknowledged;
   std::set<MessageNumber> unordered;
   std::set<MessageNumber> failed;
+  std::size_t failed_write_count = 0;
   /// Called for each acknowledgement.
   std::function<void(MessageNumber, MessageKind)> acknowledgement_check;
+  /// Called after each segment that the transport has handled.
+  std::function<void()> segment_observer;
   /// The number of the first message of this boot.
   MessageNumber first_boot_number = 0;
   bool reads_inbox = true;
@@ -247,7 +244,6 @@ class TestNode final : public Clock, private Observer {
   Duration stall_duration_{};
   std::uint64_t word_count_at_stall_ = 0;
   std::uint16_t boot_count_ = 0;
-  std::uint32_t disk_copy_id_ = 0;
   /// What has arrived while `is_paused`.
   std::vector<Datagram> held_datagrams_;
   MessageNumber next_number_ = 0;

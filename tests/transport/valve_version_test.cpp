@@ -160,7 +160,7 @@ TEST_F(ValveVersionTest, RestartOfThePumpExpiresAnOpenOnlyIfTheControllerProvesI
 TEST_F(ValveVersionTest, OpenThatRanBeforeARollbackOfTheControllerIsUnknownAndRunsOnce) {
   const Disk image = controller.disk;
   const MessageId id = run_unconfirmed_open();
-  controller.restart_from_image(image);
+  controller.restart_node(image);
   path.settings.drop_filter = nullptr;
   EXPECT_EQ(await_outcome(id), ValveOutcome::kUnknown);
   EXPECT_EQ(controller.valve_open_count, 1);

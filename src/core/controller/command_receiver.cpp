@@ -66,16 +66,12 @@ void CommandReceiver::handle_message(const DownHeader& header, MessageId id,
   is_status_due_ = true;
 }
 
-StreamControl CommandReceiver::take_status() {
+UpControl CommandReceiver::take_status() {
   is_status_due_ = false;
-  StreamStatus status{get_position(), std::exchange(echo_, 0)};
-  if (const InboxMark* mark = find_mark(store_.get_inbox_marks(), status.position.stream))
-    status.open_bounds.begin = mark->begin;
-  if (const auto mark = std::exchange(closed_end_, std::nullopt)) {
-    status.closed_end = *mark;
-    status.closed_bounds.begin = mark->begin;
-  }
-  StreamControl control{.status = status};
+  const InboxMark* mark = find_mark(store_.get_inbox_marks(), get_position().stream);
+  UpControl control{.status =
+                        StreamStatus{mark != nullptr ? *mark : InboxMark{}, std::exchange(echo_, 0),
+                                     std::exchange(closed_end_, std::nullopt)}};
   if (!valve_.get_close_time()) control.closed_valve_version = valve_.get_version();
   return control;
 }

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "core/transport/control_message.h"
 #include "core/transport/message_store.h"
 #include "core/transport/segment.h"
-#include "core/transport/stream_control.h"
 #include "core/transport/transport_context.h"
 #include "core/valve/valve.h"
 
@@ -28,7 +28,7 @@ class CommandReceiver {
 
   void schedule_status() { is_status_due_ = true; }
   bool is_status_due() const { return is_status_due_; }
-  StreamControl take_status();
+  UpControl take_status();
 
  private:
   /// Returns the end of the requested stream if it is closed, or may have been.

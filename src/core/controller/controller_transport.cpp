@@ -13,7 +13,7 @@ ControllerTransport::ControllerTransport(const TransportContext& context, Flash&
       outbox_(context_, store_),
       valve_(context_, store_, outbox_),
       receiver_(context_, store_, valve_),
-      reporter_(context_, store_, outbox_.get_stream()),
+      reporter_(context_, store_, outbox_.get_boot_id()),
       sender_(context_, session_, outbox_, receiver_, reporter_),
       unreachable_since_(context.clock.get_time() - kMinOutage),
       epoch_(context.revocations.get_state().epoch) {
@@ -34,7 +34,7 @@ void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {
   if (is_revoked_) return;
   const SegmentType type = get_segment_type(segment);
   if (type == SegmentType::kHelloReply) return handle_reply(segment);
-  request_deferred_until_.reset();
+  page_deferred_until_.reset();
   if (type == SegmentType::kReject) return session_.handle_reject(segment);
   if (type == SegmentType::kSolicitation) return handle_solicitation();
   const auto header = parse_down_header(segment);
@@ -45,18 +45,15 @@ void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {
 }
 
 void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) {
-  if (!session_.is_open() || origin != context_.pump_id) return;
-  const auto content =
-      open_receipt(context_.crypto, session_.get_keys(), outbox_.get_head(), receipt);
-  if (!content) return;
+  if (origin != context_.pump_id) return former_pumps_.handle_receipt(origin, receipt);
+  if (!session_.is_open() || !ranges_.handle_receipt(receipt)) return;
   exclusion_.clear_suspicion(context_.clock.get_time());
   former_pumps_.confirm_state();
-  sender_.handle_receipt(*content);
 }
 
 void ControllerTransport::handle_state_change() {
   session_.record_state();
-  sender_.handle_state_change();
+  ranges_.handle_state_change();
   exclusion_.clear_suspicion(context_.clock.get_time());
   const Epoch epoch = context_.revocations.get_state().epoch;
   if (to_underlying(epoch) > to_underlying(std::exchange(epoch_, epoch)) + kMaxSearchedBreakCount)
@@ -65,8 +62,6 @@ void ControllerTransport::handle_state_change() {
   apply_assignment();
   apply_revocations();
   former_pumps_.handle_state_change();
-  if (outbox_.has_holder([this](NodeId id) { return context_.revocations.is_revoked(id); }))
-    backfill_.restart_audit();
 }
 
 void ControllerTransport::record_revoked_pumps() {
@@ -95,10 +90,10 @@ void ControllerTransport::apply_assignment() {
     if (session_.is_open()) session_.close_session();
     return;
   }
-  if (sender_.is_stream_open() && session_.is_open() && backfill_.is_complete()) {
-    former_pumps_.record_audit(context_.pump_id, backfill_.get_boot_tag());
+  if (session_.is_open() && ranges_.is_reconciled()) {
+    former_pumps_.record_exchange(context_.pump_id, session_boot_tag_);
   } else {
-    former_pumps_.forget_audit(context_.pump_id);
+    former_pumps_.schedule_exchange(context_.pump_id);
   }
   context_.pump_id = pump_id;
   session_.reset_session();
@@ -122,11 +117,10 @@ void ControllerTransport::run_timers() {
   valve_.run_timers();
   reporter_.run_timers();
   track_reachability();
-  if (outbox_.get_backlog_count() > 0) session_.expedite_hello();
-  if (outbox_.get_backlog_count() > 0 || request_deferred_until_ <= context_.clock.get_time())
-    request_deferred_until_.reset();
+  if (outbox_.get_queued_count() > 0) session_.expedite_hello();
+  if (outbox_.get_queued_count() > 0 || page_deferred_until_ <= context_.clock.get_time())
+    page_deferred_until_.reset();
   check_pump_boot();
-  check_audit();
   while (get_send_deadline() <= context_.clock.get_time()) send_next_segment();
   former_pumps_.run_timers();
   maintain_store();
@@ -178,16 +172,6 @@ void ControllerTransport::check_pump_boot() {
   if (std::exchange(pump_boot_tag_, tag) != BootTag{}) sender_.schedule_path_refresh();
 }
 
-void ControllerTransport::check_audit() {
-  if (outbox_.record_missed_orphans() || outbox_.take_discontinuity()) {
-    backfill_.restart_audit();
-  } else if (outbox_.get_ledger().needs_audits() && backfill_.is_complete() &&
-             backfill_.get_boot_tag() != context_.network.get_boot_tag(context_.pump_id)) {
-    backfill_.restart_audit(context_.clock.get_time() +
-                            context_.generate_delay(get_spread_interval(context_)));
-  }
-}
-
 void ControllerTransport::check_exclusion() {
   const Instant now = context_.clock.get_time();
   if (exclusion_.is_excluded(now)) valve_.abandon_opening();
@@ -195,9 +179,8 @@ void ControllerTransport::check_exclusion() {
   // Without its last order a node has no key, so no close can reach it either.
   exclusion_.record_later_epoch(
       context_.revocations.has_lost_orders() ? now : context_.network.get_later_epoch_time());
-  if (exclusion_.take_probe(now) && session_.is_open()) {
-    session_.send_segment(SegmentType::kProbe, outbox_.get_head(), {});
-  }
+  if (exclusion_.take_probe(now) && session_.is_open() && ranges_.is_range_open())
+    session_.send_segment(SegmentType::kProbe, ranges_.get_head(), {});
 }
 
 void ControllerTransport::maintain_store() {
@@ -209,7 +192,7 @@ void ControllerTransport::maintain_store() {
 }
 
 Instant ControllerTransport::get_send_deadline() const {
-  if (request_deferred_until_) return *request_deferred_until_;
+  if (page_deferred_until_) return *page_deferred_until_;
   const bool is_expedited = session_.is_open() ? receiver_.is_status_due() || valve_.is_status_due()
                                                : session_.is_expedited();
   const Network& network = context_.network;
@@ -218,43 +201,36 @@ Instant ControllerTransport::get_send_deadline() const {
     return kNever;
   if (!session_.is_open()) return std::max(session_.get_hello_deadline(), resume_at_);
   if (is_keepalive_due() || valve_.is_status_due() || ping_timestamp_) return Instant{};
-  return std::max(std::min(sender_.get_deadline(), get_backfill_deadline()), resume_at_);
-}
-
-Instant ControllerTransport::get_backfill_deadline() const {
-  return sender_.is_stream_open() || outbox_.is_head_skipped() ? backfill_.get_deadline() : kNever;
+  return std::max(sender_.get_deadline(), resume_at_);
 }
 
 void ControllerTransport::send_next_segment() {
-  const Instant now = context_.clock.get_time();
   if (!session_.is_open()) {
     session_.send_hello();
   } else if (valve_.is_status_due()) {
     session_.send_segment(SegmentType::kValveStatus, {},
                           encode_status_payload(valve_.take_status()), SegmentPriority::kExpedited);
-  } else if (receiver_.is_status_due() && !is_request_next()) {
+  } else if (receiver_.is_status_due() && !is_page_next()) {
     sender_.send_keepalive(SegmentPriority::kExpedited);
   } else if (const auto echo = std::exchange(ping_timestamp_, std::nullopt)) {
     session_.send_segment(
         SegmentType::kPingReply, {},
         encode_ping_reply({*echo, sender_.take_report(), context_.network.list_links()}));
-  } else if (is_keepalive_due() && !sender_.is_request_due()) {
+  } else if (is_keepalive_due() && !ranges_.is_page_due()) {
     sender_.send_keepalive(SegmentPriority::kNormal);
-  } else if (get_backfill_deadline() <= now && sender_.get_deadline() > now) {
-    backfill_.send_next_segment();
   } else {
     sender_.send_next_segment();
   }
 }
 
-bool ControllerTransport::is_request_next() const {
-  return sender_.is_request_due() &&
+bool ControllerTransport::is_page_next() const {
+  return ranges_.is_page_due() &&
          (session_.is_expedited() || context_.network.has_segment_capacity());
 }
 
 void ControllerTransport::handle_solicitation() {
   // Anyone can forge it, so a working session ends only if the pump rejects this status.
-  if (session_.is_open() && sender_.is_resuming()) session_.close_session();
+  if (session_.is_open() && ranges_.is_resuming()) session_.close_session();
   session_.expedite_segments();
   receiver_.schedule_status();
   resume_at_ = {};
@@ -268,28 +244,21 @@ void ControllerTransport::handle_reply(ByteView segment) {
   if (std::exchange(pump_disk_generation_, offer->disk_generation) != offer->disk_generation)
     valve_.abandon_opening();
   const auto departure_bits = outbox_.find_departure_bits(receiver_.get_position().stream);
-  // A borrower cannot know whether the provisioned pump has heard an earlier disk.
-  has_earlier_disk_ |=
-      store_.get_pump_history().empty() &&
-      (offer->position != MessageId{} || context_.pump_id != context_.identity.pump_id);
   if (!outbox_.record_pump(receiver_.get_position().stream)) return session_.close_session();
-  // Other handshakes probably congest the path, so the request replaces the first keepalive.
+  // Other handshakes probably congest the path, so the page replaces the first keepalive.
   if (has_yielded) {
     // A restarted pump hears its other controllers within the same spread.
     const Duration spread = std::max(get_spread_interval(context_), kMinPathRefreshSpread);
     const Duration delay = context_.add_jitter(kKeepaliveInterval);
-    request_deferred_until_ =
+    page_deferred_until_ =
         context_.clock.get_time() +
         (offer->needs_contact ? std::min(delay, context_.generate_delay(spread)) : delay);
   }
+  store_.skip_lost_messages(offer->acknowledged_position);
   receiver_.start_session(offer->first_command, offer->command_anchor, departure_bits);
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);
-  sender_.start_session(*offer);
-  // Otherwise the pump's position shows all that it holds, and only a gap can be outstanding.
-  const bool is_audit_urgent =
-      outbox_.get_ledger().needs_audits() ||
-      outbox_.get_ledger().has_holder([this](NodeId id) { return id != context_.pump_id; });
-  backfill_.restart_audit(context_.clock.get_time() + (is_audit_urgent ? 0s : kKeepaliveInterval));
+  session_boot_tag_ = context_.network.get_boot_tag(context_.pump_id);
+  ranges_.start_session(offer->resume_point);
 }
 
 void ControllerTransport::handle_session_segment(const DownHeader& header, ByteView segment) {
@@ -308,22 +277,18 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
     return;
   }
 
-  const auto control = parse_stream_control(*payload);
+  const auto control = parse_down_control(*payload);
   if (!control) return;
-  if (control->request) receiver_.handle_request(*control->request, header.timestamp);
+  if (control->stream_request) receiver_.handle_request(*control->stream_request, header.timestamp);
   if (control->is_ping) ping_timestamp_ = header.timestamp;
-  if (control->backfill_answer) {
-    backfill_.handle_answer(*control->backfill_answer);
-    if (outbox_.has_unsettled_message()) return session_.close_session();
+  if (!control->range_request) return;
+  const MessageId head = ranges_.get_head();
+  if (control->origin && outbox_.is_of_this_boot(head.sequence) &&
+      control->range_request->position.stream == head.stream) {
+    outbox_.set_clock_origin(*control->origin);
   }
-  backfill_.store_orphan_range(*control);
-  if (!control->status) return;
-  if (control->clock && outbox_.is_head_of_this_boot() &&
-      control->status->position.stream == outbox_.get_head().stream) {
-    outbox_.set_clock_origin(control->clock->origin);
-  }
-  sender_.handle_status(*control->status);
-  if (control->accepts_receipt) sender_.confirm_report(control->status->echo);
+  ranges_.handle_request(*control->range_request, control->echo);
+  if (control->confirms_report) sender_.confirm_report(control->echo);
 }
 
 }  // namespace fieldmesh

@@ -1,9 +1,8 @@
 #pragma once
 
-#include "core/controller/backfill_sender.h"
 #include "core/controller/command_receiver.h"
-#include "core/controller/former_pump_auditor.h"
 #include "core/controller/outbox_sender.h"
+#include "core/controller/secondary_session.h"
 #include "core/transport/controller_session.h"
 #include "core/transport/flash_message_store.h"
 #include "core/transport/outbox.h"
@@ -45,13 +44,6 @@ class ControllerTransport {
     if (session_.set_battery_percent(percent)) reporter_.handle_battery_change();
     former_pumps_.set_battery_percent(percent);
   }
-  void set_disk_copy_id(std::uint32_t id) { outbox_.set_disk_copy_id(id); }
-  std::uint32_t get_disk_copy_id() const { return outbox_.get_disk_copy_id(); }
-  bool has_orphan_ranges() { return !outbox_.get_orphans().get_entries().empty(); }
-  bool has_lost_history() const {
-    const DiskState disk = outbox_.get_disk_state();
-    return has_earlier_disk_ || disk.copy_id == make_branch_id(disk.boot_id);
-  }
   NodeId get_pump_id() const { return context_.pump_id; }
   const FlashMessageStore& get_store() const { return store_; }
   const Valve& get_valve() const { return valve_; }
@@ -68,13 +60,10 @@ class ControllerTransport {
   void check_pump_boot();
   void maintain_store();
   Instant get_send_deadline() const;
-  /// Restarts the audit of the current pump if it may have lost messages.
-  void check_audit();
-  Instant get_backfill_deadline() const;
   bool is_keepalive_due() const { return receiver_.is_status_due() || reporter_.is_report_due(); }
   void send_next_segment();
-  /// True if a stream request can be sent now. It also carries the status.
-  bool is_request_next() const;
+  /// True if a page of the inventory can be sent now. It also carries the status.
+  bool is_page_next() const;
   void handle_solicitation();
   void handle_reply(ByteView segment);
   void handle_session_segment(const DownHeader& header, ByteView segment);
@@ -88,25 +77,25 @@ class ControllerTransport {
   CommandReceiver receiver_;
   DeviceReporter reporter_;
   OutboxSender sender_;
-  BackfillSender backfill_{context_, session_, outbox_};
-  FormerPumpAuditor former_pumps_{context_, store_, outbox_, reporter_};
+  RangeSender& ranges_ = sender_.get_ranges();
+  SecondarySession former_pumps_{context_, store_, outbox_, reporter_};
   /// DownHeader::timestamp of a ping that has not been answered.
   std::optional<std::uint32_t> ping_timestamp_;
   /// That of the last session of this boot.
   std::optional<DiskGeneration> pump_disk_generation_;
   /// This controller or its pump is revoked.
   bool is_revoked_ = false;
-  /// The first session of this disk has shown that the pump had one with another.
-  bool has_earlier_disk_ = false;
   /// Empty while the pump is reachable.
   std::optional<Instant> unreachable_since_;
   Epoch epoch_;
   BootTag pump_boot_tag_{};
+  /// The pump's tag when the session began. A later boot may have had another disk.
+  BootTag session_boot_tag_{};
   /// The one that apply_assignment() last followed.
   AssignmentTableId assignment_table_;
   Instant resume_at_{};
   /// Set while a new session waits for a message, a segment from the pump or this time.
-  std::optional<Instant> request_deferred_until_;
+  std::optional<Instant> page_deferred_until_;
   /// Set while the store is erasing a page.
   std::optional<Instant> next_maintenance_at_;
 };

@@ -80,13 +80,10 @@ enum class RecordType : std::uint8_t {
   kRequestTags = 12,
   kIdSums = 13,
   kHolderLedger = 14,
-  kStreamHistory = 15,
-  kOrphanLedger = 16,
-  kSpilledLedger = 17,
+  kBootOrigins = 15,
   kInboxTaggedMessage = 18,
-  kCopyHistory = 19,
-  kValveLedger = 20,  // Only versions up to 0.3.0 have written it. It is ignored.
-  kLast = kValveLedger,
+  /// Versions up to 0.3.0 have also written the types 16, 17, 19 and 20, which are ignored.
+  kLast = 20,
 };
 
 struct Record {

@@ -112,6 +112,7 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
     origin_bound_ =
         to_pump_time(to_unix_time(result->offer.time) - hello_sent_at_.time_since_epoch());
   }
+  earliest_origin_ = to_pump_time(to_unix_time(result->offer.time) - now.time_since_epoch());
   keys_ = result->keys;
   pump_epoch_ = result->offer.epoch;
   pump_state_prefix_ = result->offer.state_prefix;

@@ -62,12 +62,14 @@ class ControllerSession {
   void reset_retry_priority() { promotion_count_ = 0; }
   /// Returns the pump's offer if `segment` opened the session.
   std::optional<SessionOffer> handle_reply(ByteView segment);
-  /// Returns StreamClock::origin from the offer that has just opened the session, unless the
+  /// Returns ClockSample::origin from the offer that has just opened the session, unless the
   /// handshake was too slow to tell.
   std::optional<PumpTime> estimate_clock_origin(const SessionOffer& offer) const;
-  /// The latest possible StreamClock::origin, which is late by the transit of a hello. It is
+  /// The latest possible ClockSample::origin, which is late by the transit of a hello. It is
   /// unknown until a handshake has been no slower than the route estimate.
   PumpTime get_origin_bound() const { return origin_bound_; }
+  /// See ClockSample::earliest_origin.
+  PumpTime get_earliest_origin() const { return earliest_origin_; }
   /// Closes the session if `segment` quotes a recent segment of it.
   void handle_reject(ByteView segment);
   /// The pump is about to leave the stream of the segments sent so far, and will reject copies.
@@ -110,6 +112,7 @@ class ControllerSession {
   /// See SessionInitiator::Result.
   Instant hello_sent_at_{};
   PumpTime origin_bound_{};
+  PumpTime earliest_origin_{};
   /// Consecutive sessions that ended soon after they opened.
   unsigned short_session_count_ = 0;
   unsigned hello_timeout_count_ = 0;

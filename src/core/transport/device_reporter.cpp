@@ -14,10 +14,10 @@ constexpr int kReportedOutboxChangePercent = 5;
 }  // namespace
 
 DeviceReporter::DeviceReporter(const TransportContext& context, const MessageStore& store,
-                               StreamId first_stream)
+                               std::uint32_t boot_id)
     : context_(context),
       store_(store),
-      report_{.boot_id = static_cast<std::uint32_t>(first_stream) | 1U,
+      report_{.boot_id = boot_id,
               .software_version = {FIELDMESH_VERSION_PARTS},
               .provisioned_pump_id = context.identity.pump_id} {}
 

@@ -11,7 +11,7 @@ namespace fieldmesh {
 class DeviceReporter {
  public:
   /// `first_stream` is random for each boot.
-  DeviceReporter(const TransportContext& context, const MessageStore& store, StreamId first_stream);
+  DeviceReporter(const TransportContext& context, const MessageStore& store, std::uint32_t boot_id);
 
   DeviceReport build_report() const;
   /// Returns the report for the caller to send.

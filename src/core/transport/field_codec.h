@@ -1,6 +1,8 @@
 // Encodings of the fields that several transport and valve formats share.
 #pragma once
 
+#include <initializer_list>
+
 #include "core/base/time.h"
 #include "core/message.h"
 #include "core/wire/codec.h"
@@ -22,6 +24,17 @@ inline Bytes<5> encode_pump_time(PumpTime time) { return encode_integer<5>(to_un
 inline PumpTime read_pump_time(Reader& reader) {
   const std::uint64_t high_bits = reader.read_u8();
   return PumpTime{high_bits << 32U | reader.read_u32()};
+}
+
+/// The first of `flags` is the lowest bit.
+constexpr std::uint8_t pack_flags(std::initializer_list<bool> flags) {
+  unsigned bits = 0;
+  for (unsigned index = 0; const bool flag : flags) bits |= unsigned{flag} << index++;
+  return static_cast<std::uint8_t>(bits);
+}
+
+constexpr void unpack_flags(unsigned bits, std::initializer_list<bool*> flags) {
+  for (unsigned index = 0; bool* flag : flags) *flag = (bits >> index++ & 1U) != 0;
 }
 
 inline constexpr std::size_t kInstantBytes = 6;

@@ -14,8 +14,6 @@ FlashMessageStore::FlashMessageStore(Flash& flash, const HighWaterMark& mark,
   // The ledger is in the inbox's log, so it can be lost with the inbox's messages.
   const bool has_same_outbox =
       mark.outbox_end != SequenceNumber{} && mark.outbox_end == outbox_.get_range().end;
-  has_lost_tail_ =
-      outbox_.get_range().end < mark.outbox_end || get_last_inbox_cursor() < mark.last_inbox_cursor;
   if (has_same_ledger) outbox_.skip_to_sequence(mark.outbox_end);
   if (has_same_ledger || has_same_outbox) inbox_.skip_to_cursor(mark.last_inbox_cursor);
 }

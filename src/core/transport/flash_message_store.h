@@ -19,8 +19,6 @@ class FlashMessageStore final : public MessageStore {
   HighWaterMark get_high_water_mark() const {
     return {outbox_.get_range().end, get_last_inbox_cursor(), ledger_checksum_};
   }
-  /// True if a log ended before the constructor's `mark`.
-  bool has_lost_tail() const { return has_lost_tail_; }
 
   /// Runs about 2 ms of erasing, so that a write rarely waits for an erase. Returns false, at
   /// negligible cost, if there was nothing to do.
@@ -28,7 +26,6 @@ class FlashMessageStore final : public MessageStore {
 
   OutboxRange get_outbox_range() const override { return outbox_.get_range(); }
   std::uint8_t get_outbox_percent() const override { return outbox_.get_queued_percent(); }
-  SequenceNumber get_newest_page_begin() const override { return outbox_.get_newest_page_begin(); }
   tl::expected<MessageId, SendError> append_outbox(StreamId stream, MessageKind kind,
                                                    ByteView payload, SendTime send_time) override {
     if (!wipe_failed_appends()) return tl::unexpected(SendError::kStorageFailure);
@@ -37,14 +34,20 @@ class FlashMessageStore final : public MessageStore {
   std::optional<OutboxMessage> read_outbox(SequenceNumber sequence) const override {
     return outbox_.read_message(sequence);
   }
-  bool settle_outbox(MessageState state, PumpTime boot_time) override {
-    return wipe_failed_appends() && outbox_.settle_message(state, boot_time);
+  OutboxRun find_outbox_run(SequenceNumber begin, SequenceNumber limit) const override {
+    return outbox_.find_run(begin, limit);
+  }
+  bool settle_outbox(MessageState state) override {
+    return wipe_failed_appends() && outbox_.settle_message(state);
   }
 
   const InboxMarks& get_inbox_marks() const override { return inbox_.get_checkpoint().marks; }
   bool save_inbox_marks(const InboxMarks& marks) override {
     return wipe_failed_appends() &&
            inbox_.save_checkpoint(marks, get_valve_record(), get_pump_history());
+  }
+  void skip_lost_messages(MessageId position) override {
+    if (wipe_failed_appends()) inbox_.skip_lost_messages(position);
   }
   bool append_inbox(NodeId source, MessageId id, MessageKind kind, ByteView payload) override {
     return wipe_failed_appends() && inbox_.append_message(source, id, kind, payload);
@@ -85,12 +88,6 @@ class FlashMessageStore final : public MessageStore {
     return inbox_.read_ledger_record(kind);
   }
   bool save_ledger_record(LedgerKind kind, const LedgerRecord& record) override;
-  std::optional<SpilledLedger> read_spilled_ledger(std::uint64_t position) const override {
-    return outbox_.read_spilled_ledger(position);
-  }
-  bool append_spilled_ledger(const LedgerRecord& record) override {
-    return wipe_failed_appends() && outbox_.append_spilled_ledger(record);
-  }
 
   /// Increments the boot count. If the write fails, later boots do not count this one.
   void record_boot() { inbox_.record_boot(); }
@@ -112,7 +109,6 @@ class FlashMessageStore final : public MessageStore {
   OutboxLog outbox_;
   InboxLog inbox_;
   std::uint32_t ledger_checksum_ = 0;
-  bool has_lost_tail_ = false;
 };
 
 }  // namespace fieldmesh

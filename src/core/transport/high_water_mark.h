@@ -9,7 +9,7 @@ namespace fieldmesh {
 struct HighWaterMark {
   SequenceNumber outbox_end{};
   InboxCursor last_inbox_cursor{};
-  /// CRC-32 of the HolderLedger's record, which names the disk and the pump of each message.
+  /// CRC-32 of the HolderLedger's record, which names the pump of each message.
   std::uint32_t ledger_checksum = 0;
 
   bool operator==(const HighWaterMark&) const = default;

@@ -1,6 +1,7 @@
 #include "core/transport/inbox_log.h"
 
 #include <tuple>
+#include <utility>
 
 #include "core/transport/field_codec.h"
 
@@ -238,9 +239,7 @@ std::uint64_t read_any_tag(const RecordLog& log, const Record& record) {
 }
 
 RecordType get_record_type(LedgerKind kind) {
-  constexpr std::array kTypes{RecordType::kHolderLedger, RecordType::kStreamHistory,
-                              RecordType::kOrphanLedger, RecordType::kCopyHistory};
-  return kTypes[to_underlying(kind)];
+  return kind == LedgerKind::kHolders ? RecordType::kHolderLedger : RecordType::kBootOrigins;
 }
 
 bool is_earlier(const std::optional<InboxMessage>& left, const std::optional<InboxMessage>& right) {
@@ -282,8 +281,22 @@ InboxLog::InboxLog(Flash& flash, TagArchive* tag_archive)
 
 void InboxLog::skip_to_cursor(InboxCursor last_cursor) {
   if (last_cursor <= checkpoint_.last_cursor) return;
+  skipped_count_ += to_underlying(last_cursor) - to_underlying(checkpoint_.last_cursor);
   checkpoint_.last_cursor = last_cursor;
   // After a failure, the next boot skips them again.
+  std::ignore =
+      save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history);
+}
+
+void InboxLog::skip_lost_messages(MessageId position) {
+  InboxMark* mark = std::ranges::find(checkpoint_.marks, position.stream, &InboxMark::stream);
+  if (mark == checkpoint_.marks.end() || mark->sequence >= position.sequence) return;
+  const std::uint64_t lost_count = position.sequence - mark->sequence;
+  const std::uint64_t known_count = std::min(lost_count, std::exchange(skipped_count_, 0));
+  checkpoint_.last_cursor =
+      InboxCursor{to_underlying(checkpoint_.last_cursor) + lost_count - known_count};
+  *mark = {position, position.sequence};
+  // After a failure, the next boot's session skips them again.
   std::ignore =
       save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history);
 }
@@ -445,6 +458,7 @@ void InboxLog::skip_corrupt_cursors() {
       return;
     }
     checkpoint_.last_cursor = cursor;
+    ++skipped_count_;
   }
 }
 
@@ -490,8 +504,7 @@ void InboxLog::evict_oldest_pages() {
     if (checkpoint_.boot_count > 0) save_boot_count();
     if (!revoked_pump_ids_.empty()) save_revoked_pumps();
     if (!request_tags_.empty()) save_request_tags();
-    if (repeat_ledger_record(LedgerKind::kHolders) && repeat_ledger_record(LedgerKind::kStreams) &&
-        repeat_ledger_record(LedgerKind::kOrphans) && repeat_ledger_record(LedgerKind::kCopy)) {
+    if (repeat_ledger_record(LedgerKind::kHolders) && repeat_ledger_record(LedgerKind::kOrigins)) {
       release_pages_before(
           control_log_, std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
     }

@@ -39,6 +39,7 @@ class InboxLog {
 
   /// Makes the cursors up to `last_cursor` those of corrupt messages, if they are unused.
   void skip_to_cursor(InboxCursor last_cursor);
+  void skip_lost_messages(MessageId position);
 
   /// Includes the effect of the messages that were appended after it was saved.
   const InboxCheckpoint& get_checkpoint() const { return checkpoint_; }
@@ -98,6 +99,8 @@ class InboxLog {
   mutable ReadHint application_hint_;
   InboxCursor released_cursor_{};
   InboxCheckpoint checkpoint_;
+  /// The cursors that this boot has found used, but without a message.
+  std::uint64_t skipped_count_ = 0;
   RevokedPumpIds revoked_pump_ids_;
   /// Oldest first.
   StaticVector<RequestTag, kRequestTagCount> request_tags_;

@@ -7,6 +7,9 @@
 
 #include "core/transport/pump_history.h"
 #include "core/transport/request_tag.h"
+#include "core/transport/stream_clock.h"
+#include "core/transport/stream_control.h"
+#include "core/transport/stream_series.h"
 
 namespace fieldmesh {
 
@@ -21,13 +24,6 @@ struct OutboxRange {
 /// One message in this many has a TimeAnchor, so each flash page has one.
 inline constexpr std::uint32_t kTimeAnchorInterval = 16;
 
-/// A message's whole send time, from which those of its neighbours in the stream are expanded.
-struct TimeAnchor {
-  Uptime uptime{};
-  /// See StreamClock::origin.
-  PumpTime origin{};
-};
-
 struct SendTime {
   /// See truncate_send_time().
   std::uint16_t low_bits = 0;
@@ -39,16 +35,15 @@ struct OutboxMessage {
   MessageKind kind{};
   MessageState state = MessageState::kQueued;
   Payload payload;
-  /// A time at which the boot that appended the message was running. It is set by the settlement.
-  PumpTime boot_time{};
   /// Empty in a message that version 0.1.0 appended.
   std::optional<SendTime> send_time;
 };
 
-/// The next expected message of a stream from a pump.
-struct InboxMark : MessageId {
-  /// See StreamBounds::begin.
-  SequenceNumber begin{};
+/// Consecutive messages that are intact and of one series, or that are all evicted or corrupt.
+struct OutboxRun {
+  /// That of the first message, or kUnknownStream.
+  StreamId stream{};
+  SequenceNumber end{};
 };
 
 /// Those of the recent streams, oldest first. The last stream is open and the others are closed.
@@ -70,20 +65,9 @@ inline void move_last_mark(InboxMarks& marks, MessageId position) {
 
 /// Opaque to the store; empty on a new disk.
 using ValveRecord = ByteBuffer<24>;
-/// Opaque to the store. See HolderLedger, StreamHistory, OrphanLedger and CopyHistory.
+/// Opaque to the store. See HolderLedger and BootOrigins.
 using LedgerRecord = ByteBuffer<250>;
-enum class LedgerKind : std::uint8_t { kHolders, kStreams, kOrphans, kCopy };
-
-/// Old entries of the HolderLedger, which the outbox keeps as long as its earlier messages.
-struct SpilledLedger {
-  static constexpr std::uint64_t kNewest = UINT64_MAX;
-
-  /// That of the record before this one.
-  std::uint64_t previous_position = 0;
-  LedgerRecord record;
-};
-inline constexpr std::size_t kMaxSpilledLedgerBytes =
-    LedgerRecord::capacity() - sizeof(std::uint64_t);
+enum class LedgerKind : std::uint8_t { kHolders, kOrigins };
 
 /// Unless stated otherwise, a write is atomic and is durable when it returns. A write that returns
 /// false or an error leaves the state that the other methods report unchanged.
@@ -93,8 +77,6 @@ class MessageStore {
   virtual OutboxRange get_outbox_range() const = 0;
   /// The share of the outbox that queued messages take. Does not read flash.
   virtual std::uint8_t get_outbox_percent() const = 0;
-  /// The first message in the flash page of the last one. Does not read flash.
-  virtual SequenceNumber get_newest_page_begin() const = 0;
   /// Appends the message {stream, get_outbox_range().end}. It may evict the oldest settled
   /// messages, never a queued one or its predecessor. The error is kOutboxFull, kStorageFailure, or
   /// kOutcomeUnknown if the next boot may find the message.
@@ -104,13 +86,18 @@ class MessageStore {
                                                                          SendTime send_time) = 0;
   /// Returns nullopt if `sequence` is out of range or its record is corrupt.
   virtual std::optional<OutboxMessage> read_outbox(SequenceNumber sequence) const = 0;
+  /// Returns the run from `begin` on, up to `limit`. Requires begin < limit <= the log's end.
+  virtual OutboxRun find_outbox_run(SequenceNumber begin, SequenceNumber limit) const = 0;
   /// Gives the first queued message its final `state`, even when the outbox is full. kFailed for a
   /// corrupt message also settles the corrupt ones after it. After a failure, the next boot may
   /// find the message settled.
-  [[nodiscard]] virtual bool settle_outbox(MessageState state, PumpTime boot_time) = 0;
+  [[nodiscard]] virtual bool settle_outbox(MessageState state) = 0;
 
   virtual const InboxMarks& get_inbox_marks() const = 0;
   [[nodiscard]] virtual bool save_inbox_marks(const InboxMarks& marks) = 0;
+  /// The pump has had `position` acknowledged. If the mark of its stream is earlier, the flash has
+  /// lost messages: their cursors are then used up, so that a reader sees them missing.
+  virtual void skip_lost_messages(MessageId position) = 0;
   /// Appends a message at the next cursor. For an application message, the same atomic write
   /// increments the sequence number of the last mark, which equals `id`. It may evict the oldest
   /// valve messages and released application messages, and fails if that leaves no room. It works
@@ -143,11 +130,6 @@ class MessageStore {
   virtual std::optional<LedgerRecord> read_ledger_record(LedgerKind kind) const = 0;
   /// After a failure, read_ledger_record() returns either record.
   [[nodiscard]] virtual bool save_ledger_record(LedgerKind kind, const LedgerRecord& record) = 0;
-  /// `position` is SpilledLedger::kNewest or a `previous_position`. Returns nullopt if that record
-  /// is evicted or corrupt.
-  virtual std::optional<SpilledLedger> read_spilled_ledger(std::uint64_t position) const = 0;
-  /// `record` has at most kMaxSpilledLedgerBytes. Fails if the outbox is full.
-  [[nodiscard]] virtual bool append_spilled_ledger(const LedgerRecord& record) = 0;
 
   virtual const PumpHistory& get_pump_history() const = 0;
   [[nodiscard]] virtual bool save_pump_history(const PumpHistory& history) = 0;

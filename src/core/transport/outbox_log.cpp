@@ -13,8 +13,6 @@ constexpr std::size_t kSparePageCount = 1;
 constexpr std::size_t kReservedPageCount = 1;
 static_assert(kOutboxRegion.page_count - kReservedPageCount - 1 >=
               get_min_retained_page_count(kOutboxRegion));
-/// One message in this many has a settlement record, which gives the others their boot time.
-constexpr std::uint32_t kSettlementInterval = 64;
 /// Above any real count. It bounds the work that records with implausible numbers can cause.
 constexpr std::uint32_t kMaxMessageCount =
     kOutboxRegion.page_count * kPageCapacityBytes / get_record_bytes(sizeof(StreamId));
@@ -23,7 +21,10 @@ constexpr std::uint8_t kHasSendTime = 0x80;
 constexpr std::uint8_t kHasTimeAnchor = 0x40;
 constexpr std::uint8_t kKindCount = 4;
 
-using Settlement = OutboxLog::Settlement;
+struct Settlement {
+  SequenceNumber sequence;
+  MessageState state;
+};
 
 /// Each status clears two bits that any other keeps, so neither a torn write nor one corrupt bit
 /// comes within one bit of another.
@@ -36,7 +37,7 @@ Record encode_settlement(const Settlement& settlement) {
   Record record{.type = RecordType::kOutboxSettlement};
   Writer writer(record.payload);
   writer.write_u32(to_underlying(settlement.sequence)).write_u8(to_underlying(settlement.state));
-  writer.write_bytes(encode_pump_time(settlement.boot_time));
+  writer.write_bytes(Bytes<5>{});  // Unused.
   return record;
 }
 
@@ -45,7 +46,7 @@ Settlement decode_settlement(const Record& record) {
   const SequenceNumber sequence{reader.read_u32()};
   const MessageState state{reader.read_u8()};
   const bool is_final = state > MessageState::kQueued && state <= MessageState::kUnordered;
-  return {sequence, is_final ? state : MessageState::kUnknown, read_pump_time(reader)};
+  return {sequence, is_final ? state : MessageState::kUnknown};
 }
 
 Record encode_message(MessageId id, MessageKind kind, ByteView payload, SendTime send_time) {
@@ -126,10 +127,6 @@ std::uint8_t OutboxLog::get_queued_percent() const {
       100 * std::min<std::size_t>(last_indexed_page_ - page, kUsablePageCount) / kUsablePageCount);
 }
 
-SequenceNumber OutboxLog::get_newest_page_begin() const {
-  return find_summary_value(&PageSummary::end, SequenceNumber{to_underlying(range_.end) - 1});
-}
-
 tl::expected<MessageId, SendError> OutboxLog::append_message(StreamId stream, MessageKind kind,
                                                              ByteView payload, SendTime send_time) {
   const MessageId id{stream, range_.end};
@@ -145,8 +142,23 @@ tl::expected<MessageId, SendError> OutboxLog::append_message(StreamId stream, Me
 std::optional<OutboxMessage> OutboxLog::read_message(SequenceNumber sequence) const {
   const auto record = find_message_record(sequence);
   std::optional<OutboxMessage> message = record ? decode_message(*record) : std::nullopt;
-  if (message && sequence < range_.first_queued) load_settlement(*record, *message);
+  if (message && sequence < range_.first_queued)
+    message->state = read_final_state(*record, sequence);
   return message;
+}
+
+OutboxRun OutboxLog::find_run(SequenceNumber begin, SequenceNumber limit) const {
+  if (begin < range_.oldest) return {kUnknownStream, std::min(range_.oldest, limit)};
+  std::optional<Record> record = find_message_record(begin);
+  if (!record) return {kUnknownStream, std::min(gap_.end, limit)};
+  OutboxRun run{StreamId{Reader(record->payload).read_u64()}, begin};
+  for (; record && run.end < limit; record = log_.find_record(record->get_end())) {
+    const std::optional<OutboxMessage> message = decode_message(*record);
+    if (!message) continue;
+    if (message->id.sequence != run.end || !is_same_series(message->id.stream, run.stream)) break;
+    run.end = run.end + 1;
+  }
+  return run;
 }
 
 bool OutboxLog::has_request_tag(RequestTag tag, ReportTagParser parse_tag) const {
@@ -158,40 +170,19 @@ bool OutboxLog::has_request_tag(RequestTag tag, ReportTagParser parse_tag) const
   return false;
 }
 
-bool OutboxLog::settle_message(MessageState state, PumpTime boot_time) {
+bool OutboxLog::settle_message(MessageState state) {
   assert(range_.first_queued < range_.end);
   SequenceNumber sequence = range_.first_queued;
   const auto message_record = find_message_record(sequence);
   // One record fails a whole gap.
   if (!message_record && state == MessageState::kFailed)
     sequence = SequenceNumber{to_underlying(gap_.end) - 1};
-  const bool has_free_marker =
-      message_record &&
-      log_.read_marker_status(*message_record, to_underlying(sequence)) == kInitialMarkerStatus;
-  if (has_free_marker && boot_time == boot_time_ &&
-      to_underlying(sequence) % kSettlementInterval != 0)
+  if (message_record &&
+      log_.read_marker_status(*message_record, to_underlying(sequence)) == kInitialMarkerStatus) {
     return settle_in_marker(*message_record, state);
-  Record record = encode_settlement({sequence, state, boot_time});
-  const auto position = append_record(record);
-  // Failed appends have used the reserved page. The boot time of an earlier message is still true.
-  if (has_free_marker && position == tl::unexpected(LogError::kFull))
-    return settle_in_marker(*message_record, state);
-  return position.has_value();
-}
-
-std::optional<SpilledLedger> OutboxLog::read_spilled_ledger(LogPosition position) const {
-  const auto record = log_.read_record(std::min(position, spilled_position_));
-  if (!record || record->type != RecordType::kSpilledLedger) return std::nullopt;
-  Reader reader(record->payload);
-  const LogPosition previous_position = reader.read_u64();
-  if (previous_position >= record->position) return std::nullopt;
-  return SpilledLedger{previous_position, reader.read_buffer<LedgerRecord>()};
-}
-
-bool OutboxLog::append_spilled_ledger(const LedgerRecord& ledger) {
-  Record record{.type = RecordType::kSpilledLedger};
-  Writer(record.payload).write_u64(spilled_position_).write_bytes(ledger);
-  return has_unreserved_space(record.payload.size()) && append_record(record);
+  }
+  Record record = encode_settlement({sequence, state});
+  return append_record(record).has_value();
 }
 
 bool OutboxLog::has_unreserved_space(std::size_t payload_bytes) const {
@@ -226,13 +217,9 @@ void OutboxLog::index_record(const Record& record) {
     if (read_marker_state(record, message->id.sequence) != MessageState::kQueued)
       range_.first_queued = range_.end;
   } else if (record.type == RecordType::kOutboxSettlement) {
-    const Settlement settlement = decode_settlement(record);
-    settlement_end_ = settlement.sequence + 1;
-    boot_time_ = settlement.boot_time;
+    settlement_end_ = decode_settlement(record).sequence + 1;
     range_.first_queued = std::max(range_.first_queued, settlement_end_);
     range_.end = std::max(range_.end, range_.first_queued);
-  } else if (record.type == RecordType::kSpilledLedger) {
-    spilled_position_ = record.position;
   }
   update_summary();
 }
@@ -303,39 +290,17 @@ SequenceNumber OutboxLog::find_summary_value(SequenceNumber PageSummary::*field,
   return value;
 }
 
-OutboxLog::AdjacentSettlements OutboxLog::find_settlements(SequenceNumber sequence) const {
-  // The scan starts at the last page that ends with a settlement at or before `sequence`.
-  const SequenceNumber end = find_summary_value(&PageSummary::settlement_end, sequence + 1);
-  const SequenceNumber first{std::max(to_underlying(end), std::uint32_t{1}) - 1};
-  AdjacentSettlements settlements;
-  for (auto record = seek_page(&PageSummary::settlement_end, first); record;
-       record = log_.find_record(record->get_end())) {
-    if (record->type != RecordType::kOutboxSettlement) continue;
-    const Settlement settlement = decode_settlement(*record);
-    (settlement.sequence <= sequence ? settlements.previous : settlements.next) = settlement;
-    if (settlement.sequence >= sequence || settlement.sequence + 1 == settlement_end_) break;
+MessageState OutboxLog::read_final_state(const Record& record, SequenceNumber sequence) const {
+  for (auto later = seek_page(&PageSummary::settlement_end, sequence); later;
+       later = log_.find_record(later->get_end())) {
+    if (later->type != RecordType::kOutboxSettlement) continue;
+    const Settlement settlement = decode_settlement(*later);
+    // It replaces a state in the marker, whose write had failed.
+    if (settlement.sequence == sequence) return settlement.state;
+    if (settlement.sequence > sequence) break;
   }
-  return settlements;
-}
-
-void OutboxLog::load_settlement(const Record& record, OutboxMessage& message) const {
-  const auto [previous, next] = find_settlements(message.id.sequence);
-  // It replaces a state in the marker, whose write had failed.
-  if (previous && previous->sequence == message.id.sequence) {
-    message.state = previous->state;
-    message.boot_time = previous->boot_time;
-    return;
-  }
-  message.state = read_marker_state(record, message.id.sequence);
-  if (message.state == MessageState::kQueued) {
-    message.state = MessageState::kUnknown;
-  } else if (previous) {
-    message.boot_time = previous->boot_time;
-  } else if (const auto later = next ? find_message_record(next->sequence) : std::nullopt) {
-    // The previous record has been evicted. A stream belongs to one boot.
-    if (StreamId{Reader(later->payload).read_u64()} == message.id.stream)
-      message.boot_time = next->boot_time;
-  }
+  const MessageState state = read_marker_state(record, sequence);
+  return state == MessageState::kQueued ? MessageState::kUnknown : state;
 }
 
 }  // namespace fieldmesh

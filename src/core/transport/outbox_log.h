@@ -10,12 +10,6 @@ namespace fieldmesh {
 /// The methods behave as their counterparts in MessageStore.
 class OutboxLog {
  public:
-  struct Settlement {
-    SequenceNumber sequence;
-    MessageState state;
-    PumpTime boot_time;
-  };
-
   explicit OutboxLog(Flash& flash);
 
   /// Makes the numbers before `end` those of corrupt messages, if `end` is after the log's end
@@ -24,17 +18,15 @@ class OutboxLog {
 
   OutboxRange get_range() const { return range_; }
   std::uint8_t get_queued_percent() const;
-  SequenceNumber get_newest_page_begin() const;
   [[nodiscard]] tl::expected<MessageId, SendError> append_message(StreamId stream, MessageKind kind,
                                                                   ByteView payload,
                                                                   SendTime send_time);
   /// The state is kUnknown if the message's settlement is corrupt.
   std::optional<OutboxMessage> read_message(SequenceNumber sequence) const;
+  OutboxRun find_run(SequenceNumber begin, SequenceNumber limit) const;
   /// True if a valve report with `tag` is still held. It scans the flash.
   bool has_request_tag(RequestTag tag, ReportTagParser parse_tag) const;
-  [[nodiscard]] bool settle_message(MessageState state, PumpTime boot_time);
-  std::optional<SpilledLedger> read_spilled_ledger(LogPosition position) const;
-  [[nodiscard]] bool append_spilled_ledger(const LedgerRecord& ledger);
+  [[nodiscard]] bool settle_message(MessageState state);
   [[nodiscard]] bool wipe_failed_append() { return log_.wipe_failed_append(); }
   bool step_maintenance() { return log_.step_maintenance(); }
 
@@ -43,11 +35,6 @@ class OutboxLog {
   struct PageSummary {
     SequenceNumber settlement_end{};
     SequenceNumber end{};
-  };
-  /// The last settlement record at or before a message, and the first one after it.
-  struct AdjacentSettlements {
-    std::optional<Settlement> previous;
-    std::optional<Settlement> next;
   };
   /// Consecutive sequence numbers without an intact message.
   struct Gap {
@@ -72,8 +59,8 @@ class OutboxLog {
                                   SequenceNumber sequence) const;
   /// Returns the value of `field` in the page before that of seek_page(), or 0.
   SequenceNumber find_summary_value(SequenceNumber PageSummary::*field, SequenceNumber limit) const;
-  AdjacentSettlements find_settlements(SequenceNumber sequence) const;
-  void load_settlement(const Record& record, OutboxMessage& message) const;
+  /// `record` is that of the settled message `sequence`.
+  MessageState read_final_state(const Record& record, SequenceNumber sequence) const;
 
   RecordLog log_;
   OutboxRange range_;
@@ -82,10 +69,6 @@ class OutboxLog {
   std::uint32_t last_indexed_page_;
   /// Just after the message of the last settlement record.
   SequenceNumber settlement_end_{};
-  /// That of the last settlement record.
-  std::optional<PumpTime> boot_time_;
-  /// That of the newest SpilledLedger, or 0.
-  LogPosition spilled_position_ = 0;
   /// Around the last number that a search has missed, so that a gap of any length costs one scan.
   mutable Gap gap_;
 };

@@ -39,7 +39,7 @@ enum class SegmentType : std::uint8_t {
   kSummaryAcknowledgement = 0x1F,
   kPacingRequest = 0x20,  // Only this byte; see DemandMeter.
   // From a pump to a controller that has left it.
-  kAuditRequest = 0x21,  // Only this byte; see AuditRequester.
+  kInventoryRequest = 0x21,  // Only this byte; see InventoryRequester.
   // From a pump to a controller. A message can fill its segment, so its MessageTag precedes it.
   kDownMessageTag = 0x22,
   kDownTaggedApplication = 0x23,

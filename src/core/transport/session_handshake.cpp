@@ -7,9 +7,9 @@
 namespace fieldmesh {
 namespace {
 
-/// Epoch 3, three message ids 36, two times 10, flags 1, anchor 8, state prefix 4,
+/// Epoch 3, three message ids 36, sequence number 4, time 5, flags 1, anchor 8, state prefix 4,
 /// disk generation 4, token 3.
-constexpr std::size_t kOfferBytes = 69;
+constexpr std::size_t kOfferBytes = 68;
 constexpr unsigned kHasAnchor = 0x01;
 constexpr unsigned kNeedsContact = 0x04;
 /// The controller knows the other fields of its pump's certificate.
@@ -83,10 +83,10 @@ ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer, const HelloToken
   ByteBuffer<kOfferBytes> bytes;
   Writer(bytes)
       .write_u24(to_underlying(offer.epoch))
-      .write_bytes(encode_message_id(offer.position))
-      .write_bytes(encode_message_id(offer.last_stored))
+      .write_bytes(encode_message_id(offer.resume_point.id))
+      .write_u32(to_underlying(offer.resume_point.absent_end))
       .write_bytes(encode_pump_time(offer.time))
-      .write_bytes(encode_pump_time(offer.opened_at))
+      .write_bytes(encode_message_id(offer.acknowledged_position))
       .write_bytes(encode_message_id(offer.first_command))
       .write_u8(static_cast<std::uint8_t>((offer.command_anchor ? kHasAnchor : 0) |
                                           (offer.needs_contact ? kNeedsContact : 0)))
@@ -98,8 +98,11 @@ ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer, const HelloToken
 }
 
 SessionOffer read_offer(Reader& reader) {
-  SessionOffer offer{Epoch{reader.read_u24()}, read_message_id(reader), read_message_id(reader),
-                     read_pump_time(reader),   read_pump_time(reader),  read_message_id(reader)};
+  SessionOffer offer{.epoch = Epoch{reader.read_u24()},
+                     .resume_point = {read_message_id(reader), SequenceNumber{reader.read_u32()}},
+                     .time = read_pump_time(reader),
+                     .acknowledged_position = read_message_id(reader),
+                     .first_command = read_message_id(reader)};
   const std::uint8_t flags = reader.read_u8();
   const StreamId anchor{reader.read_u64()};
   if (flags & kHasAnchor) offer.command_anchor = anchor;

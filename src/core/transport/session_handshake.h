@@ -11,6 +11,7 @@
 
 #include "core/identity/identity.h"
 #include "core/platform/platform.h"
+#include "core/transport/inventory.h"
 #include "core/transport/segment.h"
 
 namespace fieldmesh {
@@ -23,12 +24,10 @@ enum class DiskGeneration : std::uint32_t {};
 struct SessionOffer {
   /// The controller sends nothing until it has reached this epoch.
   Epoch epoch{};
-  /// The pump's position, and the last ordered message from this controller (zero if none).
-  MessageId position;
-  MessageId last_stored;
-  /// The present, and when the pump last opened an ordered stream from this controller.
+  ResumePoint resume_point;
   PumpTime time{};
-  PumpTime opened_at{};
+  /// The controller's position in the pump's messages, as last acknowledged.
+  MessageId acknowledged_position;
   /// As StreamRequest::first and StreamRequest::anchor, for commands.
   MessageId first_command;
   std::optional<StreamId> command_anchor;

@@ -3,7 +3,7 @@
 //
 // A message has the low bits of the controller's uptime. Consecutive messages of a stream are less
 // than kSendTimePeriod apart, so the pump expands each from its predecessor, and the first from the
-// stream request. Adding the origin, the pump's time at which the controller booted, gives the send
+// inventory. Adding the origin, the pump's time at which the controller booted, gives the send
 // time. The pump estimates the origin, and the controller keeps a copy for a later boot or pump
 // disk.
 #pragma once
@@ -37,13 +37,20 @@ constexpr PumpTime to_pump_time(Duration unix_time) {
   return static_cast<PumpTime>(std::max(unix_time, Duration{}) / kPumpTimeTick);
 }
 
-/// The clock of the boot that appended a stream's messages.
-struct StreamClock {
-  /// Not after the send time of the outbox's head, and less than kSendTimePeriod before it.
-  Uptime head_time{};
+/// A message's whole send time, from which those of its neighbours in the stream are expanded.
+struct TimeAnchor {
+  Uptime uptime{};
+  /// That of the boot that appended the message; zero if it is unknown.
   PumpTime origin{};
-  /// The clock's reading, or zero if that boot has ended.
+};
+
+/// The clock of a controller's running boot.
+struct ClockSample {
   Instant now{};
+  /// The controller's copy of the origin; zero if it has none.
+  PumpTime origin{};
+  /// A lower bound of the origin, from the session's handshake.
+  PumpTime earliest_origin{};
 };
 
 }  // namespace fieldmesh

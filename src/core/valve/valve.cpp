@@ -101,8 +101,7 @@ void Valve::run_timers() {
 }
 
 bool Valve::has_pump_lost_disk() const {
-  return outbox_.get_backlog_count() > outbox_.get_queued_count() &&
-         store_.get_outbox_range().first_queued > first_queued_at_open_;
+  return outbox_.is_refilling() && store_.get_outbox_range().first_queued > first_queued_at_open_;
 }
 
 void Valve::end_elapsed_opening() {

@@ -19,7 +19,7 @@ class ValveLog {
   bool has_request_tag(RequestTag tag) const;
   /// See ValveStatus::has_delivered_reports.
   bool has_delivered_reports() const {
-    return deadline_ == kNever && outbox_.get_head().sequence >= report_end_;
+    return deadline_ == kNever && outbox_.get_pump_position() >= report_end_;
   }
 
   /// The valve has applied a command of the present pump.

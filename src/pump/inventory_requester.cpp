@@ -1,4 +1,4 @@
-#include "pump/audit_requester.h"
+#include "pump/inventory_requester.h"
 
 #include "core/transport/segment.h"
 
@@ -12,23 +12,23 @@ constexpr Duration kMaxRequestInterval = 1h;
 
 }  // namespace
 
-void AuditRequester::restart_timeout(NodeId controller) {
-  if (is_refill_owed_(controller))
+void InventoryRequester::restart_timeout(NodeId controller) {
+  if (is_inventory_owed_(controller))
     timers_[controller] = {context_.clock.get_time() + context_.add_jitter(kMinRequestInterval)};
 }
 
-void AuditRequester::run_timers() {
+void InventoryRequester::run_timers() {
   const Instant now = context_.clock.get_time();
   if (now < get_deadline()) return;
   scan_at_ = now + kScanInterval;
   std::erase_if(timers_, [&](const auto& entry) {
-    return entry.second.request_at <= now && !is_refill_owed_(entry.first);
+    return entry.second.request_at <= now && !is_inventory_owed_(entry.first);
   });
   for (auto& [controller, timer] : timers_) {
     if (timer.request_at > now) continue;
     if (!context_.network.has_segment_capacity() || !context_.network.is_reachable(controller) ||
         !context_.network.send_segment(controller,
-                                       Bytes<1>{to_underlying(SegmentType::kAuditRequest)},
+                                       Bytes<1>{to_underlying(SegmentType::kInventoryRequest)},
                                        SegmentPriority::kNormal)) {
       continue;
     }

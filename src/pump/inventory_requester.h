@@ -7,14 +7,13 @@
 
 namespace fieldmesh {
 
-/// Asks for an audit from each controller that has left this pump and has stopped refilling it,
-/// or has not audited it since its restore. The controller may have a new disk, which does not know
-/// this pump.
-class AuditRequester {
+/// Asks each controller that has left this pump for a secondary session, while messages of it are
+/// pending. The controller may have a new disk, which does not know this pump.
+class InventoryRequester {
  public:
-  /// `is_refill_owed` is true for a controller that has left, and whose audit is expected.
-  AuditRequester(const TransportContext& context, std::function<bool(NodeId)> is_refill_owed)
-      : context_(context), is_refill_owed_(std::move(is_refill_owed)) {}
+  /// `is_inventory_owed` is true for a controller that has left, and has pending messages.
+  InventoryRequester(const TransportContext& context, std::function<bool(NodeId)> is_inventory_owed)
+      : context_(context), is_inventory_owed_(std::move(is_inventory_owed)) {}
 
   /// Call when `controller` has sent a segment, or may have moved.
   void restart_timeout(NodeId controller);
@@ -28,7 +27,7 @@ class AuditRequester {
   };
 
   const TransportContext& context_;
-  std::function<bool(NodeId)> is_refill_owed_;
+  std::function<bool(NodeId)> is_inventory_owed_;
   std::map<NodeId, Timer> timers_;
   Instant scan_at_{};
 };

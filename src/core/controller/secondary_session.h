@@ -1,0 +1,80 @@
+#pragma once
+
+#include "core/controller/range_sender.h"
+#include "core/transport/device_reporter.h"
+#include "core/transport/flash_message_store.h"
+
+namespace fieldmesh {
+
+/// Reconciles the log with the pumps that a controller has left, which may have lost their disks.
+///
+/// Each holder gets one exchange for each BootTag, one at a time, over a session that carries
+/// nothing else. Nothing is stored, so each boot of the controller repeats them all.
+class SecondarySession final : private ControlSource {
+ public:
+  SecondarySession(const TransportContext& context, const FlashMessageStore& store, Outbox& outbox,
+                   const DeviceReporter& reporter);
+  SecondarySession(const SecondarySession&) = delete;
+  SecondarySession& operator=(const SecondarySession&) = delete;
+
+  void handle_segment(NodeId origin, ByteView segment);
+  void handle_receipt(NodeId origin, const Receipt& receipt);
+  void handle_state_change();
+  /// The current pump has accepted this boot's state. Until then, a restored disk may lack the
+  /// revocation of a former pump, so no exchange starts.
+  void confirm_state() { is_state_confirmed_ = true; }
+  /// The controller is leaving `pump_id`, whose boot with `tag` holds all its messages.
+  void record_exchange(NodeId pump_id, BootTag tag);
+  /// `pump_id` may lack some of its messages.
+  void schedule_exchange(NodeId pump_id);
+  void set_battery_percent(std::optional<std::uint8_t> percent) {
+    session_.set_battery_percent(percent);
+  }
+
+  void run_timers();
+  /// When run_timers() is due. It depends on the Network's routes and capacity.
+  Instant get_deadline() const;
+
+ private:
+  /// The latest attempt at one pump.
+  struct Exchange {
+    NodeId pump_id{};
+    BootTag tag{};
+    std::uint8_t failure_count = 0;
+    /// kNever if the exchange is complete.
+    Instant retry_at{};
+  };
+
+  UpControl take_page_control() override { return {.report = reporter_.build_report()}; }
+  bool is_active() const { return context_.pump_id != kNoNode; }
+  bool is_former_pump(NodeId pump_id) const;
+  /// Calls `visitor` with each holder, and with the pump that has asked for an inventory.
+  void visit_pumps(auto visitor) const {
+    outbox_.get_ledger().visit_holders(visitor);
+    if (requester_id_ != kNoNode) visitor(requester_id_);
+  }
+  Instant get_start_time(NodeId pump_id) const;
+  Instant get_send_deadline() const;
+  Exchange& get_or_create_exchange(NodeId pump_id);
+  void start_exchange(NodeId pump_id);
+  /// Ends the exchange if it is complete, or else restarts its timeout if the pump has answered.
+  void check_progress();
+  void end_exchange(bool is_complete);
+  void restart_timeout(Instant start_time);
+
+  /// Its `pump_id` is the pump of the running exchange, or kNoNode.
+  TransportContext context_;
+  const FlashMessageStore& store_;
+  Outbox& outbox_;
+  const DeviceReporter& reporter_;
+  ControllerSession session_{context_};
+  RangeSender ranges_{context_, session_, outbox_, *this};
+  StaticVector<Exchange, kMaxPumpCount> exchanges_;
+  RateLimiter<kSecondarySessionRate> start_budget_;
+  Instant timeout_at_{};
+  std::uint32_t answer_count_ = 0;
+  NodeId requester_id_ = kNoNode;
+  bool is_state_confirmed_ = false;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,232 @@
+// Seeded mixes of moves, revocations, kills, corruption and lost disks, then a phase without
+// faults. FIELDMESH_FIRST_SEED and FIELDMESH_SEED_COUNT select a longer campaign.
+#include <cstdlib>
+
+#include "transport/holder_testbed.h"
+
+namespace fieldmesh::test {
+namespace {
+
+class ReadingCampaign : HolderTestbed {
+ public:
+  explicit ReadingCampaign(std::uint64_t seed) : HolderTestbed(seed), backups_(pumps.size()) {}
+
+  void run_campaign() {
+    const std::vector<std::function<void()>> actions = make_actions();
+    std::vector<double> weights(actions.size());
+    // Half of the seeds have few kinds of fault, so that the conditional checks apply too.
+    const std::size_t zero_weight_count = draw_index(2) == 0 ? 1 : 5;
+    for (double& weight : weights)
+      weight = draw_index(zero_weight_count + 3) < 3 ? std::array{1, 1, 4}[draw_index(3)] : 0;
+    weights[0] = 10;
+    weights[1] = draw_index(3) == 0 ? 2 : 0;
+    std::discrete_distribution<std::size_t> distribution(weights.begin(), weights.end());
+    for (int step = 1; step <= 100 && !testing::Test::HasFailure(); ++step) {
+      actions[distribution(environment.random)]();
+      run_for(1ms * (16U << draw_index(13)));
+      if (step % 10 == 0) check_pumps();
+    }
+    if (draw_index(10) == 0) revoke_controller();
+    stop_faults();
+    run_for(2h);
+    check_pumps();
+    check_progress(pumps, controller);
+    check_losses_are_counted();
+    check_intact_history();
+  }
+
+ private:
+  std::size_t draw_index(std::size_t count) { return environment.random() % count; }
+  Pump& draw_pump() { return *pumps[draw_index(pumps.size())]; }
+
+  std::vector<std::function<void()>> make_actions() {
+    return {
+        [this] { send_readings(1 + draw_index(3)); },
+        [this] { send_readings(400); },
+        [this] { move_to_pump(draw_pump()); },
+        [this] { revoke_random_pump(); },
+        [this] { deliver_orders(); },
+        [this] { controller.restart_node(); },
+        [this] { draw_pump().restart_node(); },
+        [this] { back_up_pumps(); },
+        [this] { replace_pump_disk(/*is_empty=*/true); },
+        [this] { replace_pump_disk(/*is_empty=*/false); },
+        [this] { draw_pump().disk.pump_store.set_disk_full(draw_index(3) == 0); },
+        [this] { controller_backup_ = copy_disk(controller.disk); },
+        [this] { replace_controller_disk(); },
+        [this] { corrupt_record(kOutboxRegion); },
+        [this] { corrupt_record(kInboxControlRegion); },
+        [this] { fail_flash_operations(); },
+        [this] { randomize_path(); },
+        [this] { replay_datagrams(); },
+        [this] { run_for(draw_index(8) == 0 ? Duration{kSendTimePeriod} : 1min); },
+    };
+  }
+
+  void send_readings(std::size_t count) {
+    while (count-- > 0) std::ignore = controller.send_message();
+  }
+
+  /// Sometimes only some of the nodes get `order` at once.
+  void issue_order(const SignedOrder& order) {
+    orders.push_back(order);
+    deliver_orders(/*is_partial=*/draw_index(3) == 0);
+  }
+
+  void deliver_orders(bool is_partial = false) {
+    const auto update_node = [&](auto& node) {
+      if (is_partial && draw_index(2) == 0) return;
+      for (const SignedOrder& order : orders) node.apply_order(order);
+    };
+    for (Pump* node : pumps) update_node(*node);
+    update_node(controller);
+  }
+
+  void move_to_pump(const Pump& destination) {
+    if (revoked_ids_.contains(destination.identity.get_id())) return;
+    issue_order(sign_move(destination));
+  }
+
+  void revoke_random_pump() {
+    const NodeId id = pumps[draw_index(pumps.size() - 1)]->identity.get_id();
+    if (!revoked_ids_.insert(id).second) return;
+    issue_order(environment.authority.sign_revocation({&id, 1}).value());
+    if (id == current_pump_id) move_to_pump(*pumps.back());
+  }
+
+  /// Some of its messages are then staged or pending.
+  void revoke_controller() {
+    send_readings(3);
+    run_for(1ms * draw_index(100));
+    revoked_ids_.insert(kControllerId);
+    issue_order(environment.authority.sign_revocation({&kControllerId, 1}).value());
+  }
+
+  /// Decides the unsynced writes now, so that every restore has the same bytes.
+  Disk copy_disk(Disk disk) {
+    disk.flash.cycle_power(environment.random());
+    return disk;
+  }
+
+  void back_up_pumps() {
+    for (std::size_t index = 0; index < pumps.size(); ++index)
+      backups_[index] = copy_disk(pumps[index]->disk);
+  }
+
+  /// The backup and the present disk may change places, so that either can be the older one.
+  template <typename Transport>
+  void swap_disks(TestNode<Transport>& node, Disk& backup, bool is_empty) {
+    const Disk previous = copy_disk(node.disk);
+    replace_disk(node, is_empty ? Disk{} : backup);
+    if (draw_index(2) == 0) backup = previous;
+  }
+
+  void replace_pump_disk(bool is_empty) {
+    const std::size_t index = draw_index(pumps.size());
+    check_safety(*pumps[index], controller);
+    has_lost_pump_disk_ = true;
+    swap_disks(*pumps[index], backups_[index], is_empty);
+    // The host does not notice a rollback of the whole file system.
+    if (draw_index(2) == 0) pumps[index]->transport->handle_restore();
+  }
+
+  void replace_controller_disk() {
+    has_lost_controller_disk_ = true;
+    swap_disks(controller, controller_backup_, /*is_empty=*/draw_index(3) == 0);
+  }
+
+  void corrupt_record(FlashRegion region) {
+    const std::vector<LogPosition> positions = list_records(region);
+    if (positions.empty()) return;
+    const std::size_t count = std::min<std::size_t>(positions.size(), 1U << draw_index(11));
+    corrupt_record_at(region, positions[positions.size() - 1 - draw_index(count)]);
+    has_flash_fault_ = true;
+  }
+
+  void fail_flash_operations() {
+    has_flash_fault_ = true;
+    MemoryFlash& flash = controller.disk.flash;
+    if (draw_index(2) == 0) return flash.schedule_power_loss(draw_index(20));
+    flash.inject_io_errors(draw_index(20), 1U << draw_index(6));
+  }
+
+  void randomize_path() {
+    path.settings = {.is_reachable = draw_index(4) != 0,
+                     .jitter = 1ms * (1U << draw_index(13)),
+                     .loss_probability = std::array{0.0, 0.05, 0.3}[draw_index(3)],
+                     .duplicate_probability = std::array{0.0, 0.3}[draw_index(2)]};
+  }
+
+  void replay_datagrams() {
+    for (int count = 0; count < 10; ++count) {
+      const std::size_t max_age = std::min<std::size_t>(path.history.size(), count < 5 ? 20 : 2000);
+      deliver_datagram(path.history[path.history.size() - 1 - draw_index(max_age)]);
+    }
+  }
+
+  void stop_faults() {
+    path.settings = {};
+    for (Pump* node : pumps) node->disk.pump_store.set_disk_full(false);
+    controller.disk.flash.inject_io_errors(0, 0);
+    // A scheduled power loss ends here, and with it an order that the flash has refused.
+    if (has_flash_fault_) controller.restart_node();
+    deliver_orders();
+  }
+
+  void check_pumps() {
+    for (const Pump* node : pumps) check_safety(*node, controller);
+  }
+
+  /// With the controller's disk intact, some pump reports each reading that none has as missing.
+  void check_losses_are_counted() {
+    if (has_lost_controller_disk_ || revoked_ids_.contains(kControllerId)) return;
+    std::set<SequenceNumber> accounted;
+    for (const Pump* node : pumps) {
+      if (is_revoked(*node)) continue;
+      for (const ReadingRange& range : read_ranges(*node)) {
+        if (!range.is_stored() && range.state != RangeState::kMissing) continue;
+        for (std::size_t offset = 0; offset < range.get_count(); ++offset)
+          accounted.insert(range.first.sequence + offset);
+      }
+    }
+    for (const auto& [id, number] : controller.accepted)
+      ASSERT_TRUE(accounted.contains(id.sequence)) << "reading " << number << " is lost in silence";
+  }
+
+  /// Kills, moves and a lossy path cause no alarm, and no disorder while the log has every message.
+  void check_intact_history() {
+    if (has_lost_controller_disk_ || has_lost_pump_disk_ || has_flash_fault_ ||
+        !revoked_ids_.empty()) {
+      return;
+    }
+    EXPECT_THAT(controller.failed, testing::IsEmpty());
+    for (const Pump* node : pumps) EXPECT_THAT(list_alarms(*node), testing::IsEmpty());
+    if (controller.transport->get_store().get_outbox_range().oldest == SequenceNumber{}) {
+      EXPECT_THAT(controller.unordered, testing::IsEmpty());
+    }
+  }
+
+  std::vector<Disk> backups_;
+  Disk controller_backup_;
+  std::set<NodeId> revoked_ids_;
+  bool has_lost_pump_disk_ = false;
+  bool has_lost_controller_disk_ = false;
+  bool has_flash_fault_ = false;
+};
+
+std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+TEST(RandomReadingTest, InvariantsHoldUnderEveryFault) {
+  const std::uint64_t first_seed = read_setting("FIELDMESH_FIRST_SEED", 0);
+  const std::uint64_t end_seed = first_seed + read_setting("FIELDMESH_SEED_COUNT", 150);
+  for (std::uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+    SCOPED_TRACE("FIELDMESH_FIRST_SEED=" + std::to_string(seed));
+    ReadingCampaign(seed).run_campaign();
+  }
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
