@@ -15,3 +15,5 @@ controller is unreachable, instead of `cancelled` at once, because the pump cann
 last request, a close, had been accepted. That was rejected.
 
 **Test.** The expected failure `KnownIssueCancelRetriedAfterALostPumpDiskWithdrawsALaterOpen`.
+
+**Since 0.4.0** ([compare-and-set](valve-compare-and-set.md)). A cancel can name its command, and its retry then withdraws no other. For one that does not, the proof above stands. Test: `CancelRetriedAfterALostPumpDiskWithdrawsALaterOpenUnlessItNamesOne`.

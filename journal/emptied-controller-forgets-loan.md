@@ -11,3 +11,5 @@ as if there had been no loan, when the open is valid.
 **No attempt has been made.** The only rule that covers it withdraws every queued open when its controller returns with another disk, which also drops the valid ones.
 
 **Test.** The expected failure `KnownIssueLendersOpenRunsIfNoNodeInRangeKnowsOfTheLoan`.
+
+**Resolved** ([compare-and-set](valve-compare-and-set.md)). Every boot of a controller now cancels the opens that were accepted before it. Tests: V2 in `ValveFaultTest`, and `LendersOpenDoesNotRunAfterTheControllerHasForgottenTheLoan`.

@@ -21,3 +21,5 @@ cannot date it. It was not built.
 
 **Tests.** `ValveOfASilentControllerIsUnknown`, `ValveIsUnknownWhileTheLendersFlashRefusesAnOrder`, the uninformed pumps of `ValveFaultTest`, and the expected failure
 `KnownIssueValveIsClosedUntilTheSilenceIsNoticed`.
+
+**Since 0.4.0** ([compare-and-set](valve-compare-and-set.md)). The proof stands, and `observed_us` now dates the position. Test: `ClosedPositionIsDatedBeforeTheBorrowersOpen`.

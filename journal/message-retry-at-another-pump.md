@@ -11,3 +11,5 @@ that pump's own client, which also starts at 1. Every node gets the same inputs 
 open, so it runs. An open has the opposite risk, and its id is shared by all pumps.
 
 **Tests.** The expected failure `KnownIssueMessageRetriedAtAnotherPumpIsStoredAgain`, and `IdsThatAnotherPumpHasUsedDropNoMessageAndNoClose` for the other history.
+
+**Since 0.4.0** ([compare-and-set](valve-compare-and-set.md)). An id that starts with a UUID now holds at every pump, and a close can have `if_version` (`IdThatStartsWithAUuidIsKnownAtEveryPump`). For other ids the proof above stands (`IdsThatAnotherPumpHasUsedDropNoMessageAndNoClose`).

@@ -20,3 +20,5 @@ open and close with an id for good. An absolute `expires_us` makes the pump refu
 
 **Tests.** The tests of evicted ids in `tests/blackbox/test_request_retries.py`, `TagArchiveFileTest`, `RetryIsADuplicateWhileTheOutboxHoldsItsReport`,
 and for firmware the expected failure `KnownIssueRetryRunsAgainOnceBothLogsHaveEvictedIt`.
+
+**Since 0.4.0** ([compare-and-set](valve-compare-and-set.md)). With `if_version`, which the product's clients send, a retry needs no flash. For an id alone the proof above stands. Test: `OpenWhoseIdBothLogsHaveEvictedRunsAgainOnlyWithoutAVersion`.

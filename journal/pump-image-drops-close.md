@@ -38,3 +38,5 @@ and the opening ends with its duration.
 **Tests.** `RolledBackPumpImageDoesNotShowAnOpenValveAsClosed`, `RolledBackPumpImageDoesNotShowTheEndOfAReplacedOpening`, the two `PumpImageFromBeforeTheFirstContact` tests,
 `test_database_copy_from_before_the_first_contact_cancels_no_applied_open`, `IdleControllerConfirmsItsPositionSoonAfterARestartOfThePump`, `RevokedValveTest`, the rollbacks of `ValveFaultTest`,
 and the expected failure `KnownIssueRolledBackPumpImageDropsAnUndeliveredClose`.
+
+**Since 0.4.0** ([compare-and-set](valve-compare-and-set.md)). The proof stands: only an `applied` close is promised. Test: `PumpImageThatLacksAnUndeliveredCloseShowsTheValveAsOpen`.

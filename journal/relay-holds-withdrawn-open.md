@@ -20,3 +20,5 @@ block.
 **Cap.** A review found that the window grew with the round trip, to 10 minutes. It is now at most 30 s, so no open passes a path that delays it
 for longer (`LongRoundTripDoesNotKeepAWithdrawnOpenValid`). Some window must remain, because the controller cannot learn of a withdrawal faster than the
 open travels (`KnownIssueWithdrawnOpenRunsWhileItsTransmissionIsValid`).
+
+**Since 0.4.0** ([compare-and-set](valve-compare-and-set.md)). The window remains, but ends when the close arrives, and the pump shows `closing`. Test: `OpenOnItsWayRunsAfterACloseAndThePumpShowsClosing`.

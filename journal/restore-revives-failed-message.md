@@ -28,3 +28,5 @@ restored database shows `queued` after `cancelled` under either rule (the expect
 delivery is given as `unknown`, and it is not repeated.
 
 **Tests.** `RestoredCommandTest`.
+
+**Since 0.4.0** ([compare-and-set](valve-compare-and-set.md)). Both proofs stand. Tests: `CloseThatWasCancelledAfterTheBackupIsAppliedAndReported`, `OwedMessageFailsOpenlyIfTheHistoryCannotRuleOutALoan`. Valve commands no longer leave gaps in the message stream, so a stored message before a cancelled one is `acknowledged`.

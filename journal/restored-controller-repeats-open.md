@@ -47,3 +47,5 @@ open's expiry, after a restart has closed the valve.
 
 **Tests.** `OpenThatRanAfterAControllersBackupIsUnknownAndRunsOnce`, `OpenThatRanAfterAControllersImageIsUnknownAndRunsOnce`, the images of `ValveFaultTest`, `test_valve_states.py`, and the expected failure
 `KnownIssueOpenRunsAgainAfterARollbackThatKeepsTheMountId`.
+
+**Resolved** ([compare-and-set](valve-compare-and-set.md)). An open is now bound to one boot's version in RAM, so no disk can let it run again, and copy ids and mount ids play no part. The price is the first two properties above. Tests: V1 and V3 in `ValveFaultTest`.

@@ -12,3 +12,5 @@ in the second, if the pause is longer. Waiting for another pump's word or for a 
 `unknown` is not false, and the valve's position is right after the next contact.
 
 **Test.** The expected failure `KnownIssueReportAfterALoanAndItsReturnLeavesTheStateUnknown`.
+
+**Resolved** ([compare-and-set](valve-compare-and-set.md)). `unknown` stays final, and the late report sets `late_outcome`. Test: `OpenThatAMoveHasLeftUnknownGetsALateOutcome`.

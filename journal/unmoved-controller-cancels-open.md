@@ -26,3 +26,5 @@ a cut-off borrower. The lender accepts an open, the borrower applies a later clo
 lent another controller. An order has no room for every id that was ever moved. The answer is true, the valve stays closed, and a new open runs.
 
 **Tests.** `TruncatedHistoryTest`, and `MoveHistoryTest` with the expected failure `KnownIssueOpenIsCancelledIfThePumpHasMissedTooManyTables`.
+
+**Resolved** ([compare-and-set](valve-compare-and-set.md)). The barrier no longer depends on any table: each open from before a controller's boot is `cancelled`, as a documented rule. Test: `OpenFromBeforeTheControllersBootIsCancelled`.

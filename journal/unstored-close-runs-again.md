@@ -14,3 +14,5 @@ after a restart, and is no duplicate.
 A flash that refuses the write loses the tag at a restart.
 
 **Tests.** `CloseThatRanWithoutBeingStoredDoesNotRunAgain`, `UnstoredCloseIsNoDuplicateOfItselfAfterARestart`, and the expected failure `KnownIssueOldestOfFiveUnstoredClosesRunsAgain`.
+
+**Resolved** ([compare-and-set](valve-compare-and-set.md)). No close waits for the inbox any more, and its record follows it at once. Test: `CloseThatRanBehindAFullInboxDoesNotRunAgain`.

@@ -43,12 +43,10 @@ ValveSender::CancelPlan ValveSender::plan_cancel(std::optional<MessageId> id) co
       cancelled.state = MessageState::kFailed;
       cancelled.valve_outcome = ValveOutcome::kCancelled;
       cancelled.updated_at = context_.wall_clock.get_wall_time();
-    } else if (id && command.id != id) {
-      plan.needs_close = false;  // The close would replace this later command.
+    } else if (command.is_certain_close() || (id && command.id != id)) {
+      plan.needs_close = false;  // A new close would add nothing, or replace this later command.
     } else if (command.is_open()) {
       plan.needs_close |= !command.awaits_report;
-    } else if (command.is_certain_close()) {
-      plan.needs_close = false;
     }
   }
   return plan;
