@@ -36,10 +36,15 @@ the close was read alone. A pause, which unlike a long command delays the return
 The two look alike, so the station now makes them differ: it distrusts every close after a stall, and holds the responses until the backlog has ended.
 An independent test showed that a slow close is a second stall, which extends that backlog. A response now waits for every stall that began in it.
 
-**Limits.** A stall below 0.3 s is not detected, as the expected failure `test_open_does_not_overtake_a_close_in_a_very_short_stall` shows. A backlog that takes the broker
+**Limits.** A stall below 0.3 s is not detected. A backlog that takes the broker
 longer than twice the stall, or than 2 s, is dated too late.
 
 **Cost.** A new open in that time counts as delayed, and is refused if its valve has had a close or a cancel since the stall
 began. So is one that has waited behind a close of its valve in a busy station. So is a cancel that follows the response to a slow close or cancel within 0.2 s; it has nothing to withdraw. Responses in a backlog wait for about 2 s. An idle connection carries 10 probes a second instead of 2: by their size with TCP/IP headers, about 150 MB a day.
 
 **Test.** The tests of a paused broker in `tests/blackbox/test_delayed_commands.py`.
+
+**Resolved** for an open with `if_version`, which every client of ours sends: the close invalidates the version, whatever the stall
+(`test_conditional_open_does_not_overtake_a_close_in_a_very_short_stall`). An open without one remains indistinguishable from "close, then open". It is
+listed after the close, and ends with its duration (`test_unconditional_open_that_a_close_has_overtaken_is_shown_and_ends`). Refusing every MQTT open that follows a
+close of another interface by less than a probe interval was considered again. It would refuse that ordinary sequence, and still miss two publishers of one broker.

@@ -12,6 +12,7 @@ from contextlib import closing, contextmanager
 from multiprocessing import Event, Process, SimpleQueue
 
 from local_mesh import PUMP, RELAY
+from test_station_http_delays import read_response, start_post
 from test_station_mqtt import Broker
 
 READING_COUNT = 9_600_000
@@ -144,3 +145,25 @@ def test_day_of_readings(local_mesh, station, tmp_path):
         options = ("--before=2020-01-01T01:00Z", "--yes", "--include-unpublished")
         subprocess.run(station.get_command("prune", *options), check=True)
     sender.kill()
+
+
+def test_close_of_all_valves(local_mesh, station):
+    valve_count = 7000
+    station.deliver_readings(b"first")
+    local_mesh.stop_node(PUMP)
+    station.execute_sql(
+        "station.db",
+        f"""WITH RECURSIVE series(n) AS
+              (SELECT {FIRST_ID} UNION ALL SELECT n + 1 FROM series LIMIT {valve_count})
+            INSERT INTO controllers SELECT n, (SELECT state FROM controllers) FROM series""",
+    )
+    local_mesh.start_nodes(PUMP)
+    station.start_server()
+    for index in range(5):
+        start_time = time.monotonic()
+        group = start_post(station, "valves", action="close", all=True, id=f"all-{index}")
+        time.sleep(0.1)
+        station.post_json(f"controllers/{RELAY}/valve", action="close")
+        single_s = time.monotonic() - start_time - 0.1
+        assert read_response(group)["counts"]["queued"] > valve_count
+        print(f"all: {time.monotonic() - start_time:.2f} s; one meanwhile: {single_s:.3f} s")

@@ -124,14 +124,21 @@ def test_console_commands_a_block_once_per_double_click(list_open_valves, statio
 def test_console_marks_ended_and_overdue_opens_and_cancels(station, browser):
     open_console(browser, station)
     station.post_json(f"controllers/{RELAY}/valve", action="open", duration_s=1)
-    station.post_json(f"controllers/{LEAF}/valve", action="open", duration_s=60, expiry_s=1)
     browser.click_element(get_row_selector(RELAY))
     browser.wait_for_text("#commands .badge[data-tone=neutral]", "ended")
     browser.wait_for_text(get_row_selector(RELAY), "Closed")
 
-    browser.wait_for_text(get_row_selector(LEAF), "Open overdue")
-    browser.click_element(get_row_selector(LEAF))
+    # After a restart of the pump, a queued open may have been transmitted, so it stays queued.
+    station.mesh.stop_node(RELAY)
+    station.post_json(f"controllers/{RELAY}/valve", action="open", duration_s=60, expiry_s=5)
+    station.mesh.stop_node(PUMP)
+    station.mesh.start_nodes(PUMP)
+    browser.wait_for_text(get_row_selector(RELAY), "Open overdue")
     browser.wait_for_text("#commands .badge[data-tone=critical]", "overdue")
+
+    station.post_json(f"controllers/{LEAF}/valve", action="open", duration_s=60)
+    browser.click_element(get_row_selector(LEAF))
+    browser.wait_for_text("#commands .badge", "queued")
     browser.click_element("#cancel-commands")
     browser.wait_for_text("#commands .badge", "cancelled")
     browser.wait_for_text("#valve-state", "Unknown")

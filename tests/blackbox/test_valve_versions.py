@@ -40,7 +40,8 @@ def send_command(request, station, broker, run_valve):
         topic = f"application/{PUMP}/device/{'group' if 'block' in body else RELAY}/command/valve"
         broker.client.publish(topic, json.dumps({"token": token} | body))
         response = json.loads(broker.queues["response"].get(timeout=TIMEOUT_S).payload)
-        assert response.get("error", {}).get("code") == (has_conflict and "version_conflict" or None)
+        expected_code = "version_conflict" if has_conflict else None
+        assert response.get("error", {}).get("code") == expected_code
         return response.get("result")
 
     def send_over_cli(body, has_conflict):
@@ -139,3 +140,25 @@ def test_conditional_open_does_not_overtake_a_close_in_a_very_short_stall(statio
         broker.process.send_signal(signal.SIGCONT)
         codes.append(broker.read_event("response")["error"]["code"])
     assert set(list_actions(station)) == {"close"}
+
+
+def test_unconditional_open_that_a_close_has_overtaken_is_shown_and_ends(station, broker):
+    """The station cannot tell it from an open that was published after the close."""
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    station.deliver_readings(b"first contact")
+    pump = station.mesh.connect_client(PUMP)
+
+    def is_overtaken_open_accepted():
+        """False if the station has detected the stall."""
+        broker.send_command("valve", action="status")
+        pause_process(broker.process)
+        publish_behind_backlog(station, broker.client, action="open", duration_s=3)
+        pump.call_method("valve_close", controller=RELAY)
+        time.sleep(0.05)
+        broker.process.send_signal(signal.SIGCONT)
+        return "result" in broker.read_event("response")
+
+    wait_until(is_overtaken_open_accepted)
+    assert (wait_for_outcome(station), list_actions(station)[-2:]) == ("applied", ["close", "open"])
+    assert wait_until(lambda: station.get_valve_commands()[0]["closed_by"]) == "duration"
