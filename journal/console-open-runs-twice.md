@@ -14,3 +14,5 @@ that comes before the deadline is repeated with the time that is left. Each comm
 button.
 
 **Test.** `tests/blackbox/test_console_commands.py`.
+
+**Resolved** further: a retry that finds its open ended is a new command. Before, the next equal click opened nothing.

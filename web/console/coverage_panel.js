@@ -53,7 +53,9 @@ function renderIntervals(intervals) {
   const joined = joinIntervals(intervals);
   const rows = joined.slice(0, MAX_ROW_COUNT).map((interval, index) => ({ ...interval, index }));
   renderItems("coverage", rows, "index", ([state, description], row) => {
-    setText(state, STATES[row.state].label, STATES[row.state].tone);
+    const isAfterLastReport = row.state === "unverified" && row.from_us && !row.to_us;
+    setText(state, isAfterLastReport ? "Not reported yet" : STATES[row.state].label,
+      STATES[row.state].tone);
     setText(description, describeInterval(row));
   });
   const omittedCount = joined.length - rows.length;

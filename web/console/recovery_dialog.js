@@ -4,7 +4,7 @@ import { getElement } from "../shared/elements.js";
 import { fetchRecovery } from "./api.js";
 import { addClickListener, renderItems, setText, setTextById } from "./dom.js";
 import { createMatcher } from "./filters.js";
-import { formatCount, formatError, formatName, formatPeriod } from "./format.js";
+import { formatCount, formatError, formatName, formatPeriod, formatTime } from "./format.js";
 
 const MAX_ROW_COUNT = 100;
 
@@ -18,6 +18,14 @@ let sites = [];
 function describePeriod(period) {
   if (!period) return "none";
   return `${formatCount(period.message_count, "message")} ${formatPeriod(period)}`;
+}
+
+/** @param {import("./types").Recovery | null} recovery */
+function describeRecovery(recovery) {
+  if (!recovery) return "No disk was lost.";
+  const { kind, detected_us, next_step } = recovery;
+  return `The pump started with ${kind === "empty" ? "an empty" : "an older"} database at ` +
+    `${formatTime(detected_us)}. Next: ${next_step}.`;
 }
 
 function renderSites() {
@@ -49,7 +57,7 @@ export async function showRecoveryDialog() {
   try {
     const recovery = await fetchRecovery();
     sites = recovery ? recovery.sites : [];
-    setTextById("recovery-summary", recovery ? recovery.message : "No disk was lost.", "warning");
+    setTextById("recovery-summary", describeRecovery(recovery), "warning");
     renderSites();
   } catch (error) {
     setTextById("recovery-summary", `Cannot load the details: ${formatError(error)}.`, "critical");

@@ -197,7 +197,9 @@ export interface RecoverySite {
 }
 
 export interface Recovery {
-  message: string;
+  kind: "empty" | "restored";
+  detected_us: number;
+  next_step: string;
   sites: RecoverySite[];
 }
 
