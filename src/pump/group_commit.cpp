@@ -37,11 +37,6 @@ void GroupCommit::stage_table_version(std::uint16_t version) {
   schedule_commit();
 }
 
-void GroupCommit::stage_move_history(const MoveHistory& history) {
-  batch_.move_history = history;
-  schedule_commit();
-}
-
 void GroupCommit::stage_heard_device(NodeId id, NodeId reporter) {
   batch_.heard_devices[id] = reporter;
   schedule_commit();
@@ -185,7 +180,7 @@ bool GroupCommit::commit_with_commands(const std::vector<Command>& commands,
   }
   const bool has_other_writes = !commands.empty() || !cancels.empty() ||
                                 !command_updates_.empty() || batch_.borrowed_ids ||
-                                batch_.move_history || controllers_.size() > held_ids.size();
+                                controllers_.size() > held_ids.size();
   if (!held_ids.empty() && has_other_writes && commit_except(held_ids, commands, cancels))
     return true;
   // A damaged page of another table must not stop the readings.
@@ -197,13 +192,11 @@ void GroupCommit::commit_controller_rows() {
   auto command_updates = std::exchange(command_updates_, {});
   auto borrowed_ids = std::exchange(batch_.borrowed_ids, std::nullopt);
   const auto table_version = std::exchange(batch_.table_version, std::nullopt);
-  auto move_history = std::exchange(batch_.move_history, std::nullopt);
   auto heard_devices = std::exchange(batch_.heard_devices, {});
   std::ignore = commit_except({}, {}, {});
   command_updates_ = std::move(command_updates);
   batch_.borrowed_ids = std::move(borrowed_ids);
   batch_.table_version = table_version;
-  batch_.move_history = std::move(move_history);
   batch_.heard_devices = std::move(heard_devices);
 }
 

@@ -27,7 +27,6 @@ class GroupCommit {
   void stage_message_loss(NodeId source) { batch_.refilling_ids.insert(source); }
   void stage_borrowed_ids(const std::set<NodeId>& ids);
   void stage_table_version(std::uint16_t version);
-  void stage_move_history(const MoveHistory& history);
   void stage_heard_device(NodeId id, NodeId reporter);
   /// `record` is read at the commit, so it must outlive it.
   void stage_controller(NodeId id, const ControllerRecord& record);

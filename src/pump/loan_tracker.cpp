@@ -4,12 +4,11 @@
 #include <utility>
 
 namespace fieldmesh {
-LoanTracker::LoanTracker(PumpContext& context, const PumpStore& store, GroupCommit& writes)
+LoanTracker::LoanTracker(const PumpContext& context, const PumpStore& store, GroupCommit& writes)
     : context_(context),
       writes_(writes),
       borrowed_ids_(store.load_borrowed_ids()),
       stored_version_(store.load_table_version()) {
-  context.move_history = store.load_move_history();
   if (!initial_version_) initial_digest_ = find_highest_state(store).digest;
 }
 
@@ -42,9 +41,6 @@ void LoanTracker::update_loans() {
     initial_version_ = checked_version;
   if (initial_digest_ == context_.revocations.get_state().digest) initial_version_ = table_version_;
   if (table_version_ > 0) store_table_version();
-  if (const auto order = context_.revocations.find_assignment_order();
-      order && context_.move_history.add_table(*order, context_.identity.get_id()))
-    writes_.stage_move_history(context_.move_history);
   for (const auto& [id, pump_id] : loans) {
     // A chain of moves can lead one of this pump's own controllers back to it.
     borrowed_ids_.insert(pump_id == context_.identity.get_id() ? id : kNoNode);

@@ -12,7 +12,7 @@ namespace fieldmesh {
 /// therefore does not know the pump in their identities.
 class LoanTracker {
  public:
-  LoanTracker(PumpContext& context, const PumpStore& store, GroupCommit& writes);
+  LoanTracker(const PumpContext& context, const PumpStore& store, GroupCommit& writes);
 
   /// Reads the assignment table.
   void update_loans();
@@ -38,7 +38,7 @@ class LoanTracker {
   /// An entry whose removal has undone no move was for one of this pump's own controllers.
   void forget_own_controllers(const std::map<NodeId, NodeId>& loans);
 
-  PumpContext& context_;
+  const PumpContext& context_;
   GroupCommit& writes_;
   /// The controllers and pumps that any table has assigned directly to this pump, and kNoNode after
   /// a chain of moves or record_possible_loan().

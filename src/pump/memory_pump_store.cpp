@@ -16,7 +16,6 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   }
   if (batch.borrowed_ids) borrowed_ids_ = *batch.borrowed_ids;
   if (batch.table_version) table_version_ = batch.table_version;
-  if (batch.move_history) move_history_ = *batch.move_history;
   for (const auto& [id, reporter] : batch.heard_devices) heard_devices_[id] = reporter;
   for (const ControllerRow& row : batch.controllers) controllers_[row.id] = row;
   for (const Command& command : batch.commands) {

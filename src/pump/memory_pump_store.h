@@ -22,7 +22,6 @@ class MemoryPumpStore : public PumpStore {
   std::vector<Command> load_queued_commands() const override;
   std::set<NodeId> load_borrowed_ids() const override { return borrowed_ids_; }
   std::optional<std::uint16_t> load_table_version() const override { return table_version_; }
-  MoveHistory load_move_history() const override { return move_history_; }
   HeardDeviceMap load_heard_devices() const override { return heard_devices_; }
   std::vector<ReadingRange> load_ranges(NodeId source) const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
@@ -40,7 +39,6 @@ class MemoryPumpStore : public PumpStore {
   std::map<std::pair<NodeId, MessageId>, ReadingRange> ranges_;
   std::set<NodeId> borrowed_ids_;
   std::optional<std::uint16_t> table_version_;
-  MoveHistory move_history_;
   HeardDeviceMap heard_devices_;
   std::deque<Command> commands_;  // In insertion order.
   std::map<std::pair<NodeId, MessageId>, std::size_t> command_indexes_;

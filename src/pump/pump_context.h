@@ -4,7 +4,6 @@
 #include "core/transport/session_handshake.h"
 #include "core/transport/transport_context.h"
 #include "pump/demand_meter.h"
-#include "pump/move_history.h"
 #include "pump/wall_clock.h"
 
 namespace fieldmesh {
@@ -40,8 +39,6 @@ struct PumpContext : TransportContext {
   StreamId stream{};
   /// The first stream of this boot. Earlier ones may come from a restored backup.
   StreamId boot_stream{};
-  /// LoanTracker keeps it current.
-  MoveHistory move_history;
 
  private:
   std::uint64_t timestamp_origin_;

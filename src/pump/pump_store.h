@@ -8,7 +8,6 @@
 
 #include "core/valve/valve_message.h"
 #include "pump/heard_devices.h"
-#include "pump/move_history.h"
 #include "pump/reading_range.h"
 #include "pump/wall_clock.h"
 
@@ -61,8 +60,6 @@ struct PumpBatch {
   std::optional<std::set<NodeId>> borrowed_ids;
   /// If set, it replaces the stored version. See LoanTracker::store_table_version().
   std::optional<std::uint16_t> table_version;
-  /// If set, it replaces the stored one.
-  std::optional<MoveHistory> move_history;
   /// Inserted or replaced by id.
   HeardDeviceMap heard_devices;
   /// These controllers have shown that the store lacks messages that this pump has acknowledged.
@@ -84,7 +81,6 @@ class PumpStore {
   virtual std::vector<Command> load_queued_commands() const = 0;
   virtual std::set<NodeId> load_borrowed_ids() const = 0;
   virtual std::optional<std::uint16_t> load_table_version() const = 0;
-  virtual MoveHistory load_move_history() const = 0;
   virtual HeardDeviceMap load_heard_devices() const = 0;
 
   /// Returns them in any order, without ControllerRecord::open_range applied.

@@ -60,15 +60,6 @@ std::vector<Command> select_commands(const Database& database, std::string_view 
   }
 }
 
-void write_move_history(Database& database, const MoveHistory& history) {
-  std::vector<std::uint8_t> bytes;
-  for (const NodeId id : history.moved_ids)
-    std::ranges::copy(encode_node_id(id), std::back_inserter(bytes));
-  database.execute_statement(
-      "REPLACE INTO move_history (rowid, table_version, moved_ids) VALUES (1, ?, ?)",
-      history.table_version, bytes);
-}
-
 }  // namespace
 
 SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintmax_t reserved_bytes)
@@ -118,8 +109,6 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
         database_.execute_statement("REPLACE INTO assignment_table (rowid, version) VALUES (1, ?)",
                                     *batch.table_version);
       }
-      if (batch.move_history && !has_lost_move_history_)
-        write_move_history(database_, *batch.move_history);
       if (batch.borrowed_ids && !has_lost_borrowed_ids_) {
         database_.execute_statement("DELETE FROM borrowed_ids");
         for (const NodeId id : *batch.borrowed_ids)
@@ -256,18 +245,6 @@ std::optional<std::uint16_t> SqlitePumpStore::load_table_version() const {
     if (row.fetch_row()) version = row.get_integer<std::uint16_t>(0);
   });
   return version;
-}
-
-MoveHistory SqlitePumpStore::load_move_history() const {
-  MoveHistory history;
-  has_lost_move_history_ = !try_store_access([&] {
-    Query row = database_.start_query("SELECT table_version, moved_ids FROM move_history");
-    if (!row.fetch_row()) return;
-    for (Reader reader(row.get_blob(1)); reader.get_remaining_size() >= sizeof(EncodedId);)
-      history.moved_ids.insert(reader.read_node_id());
-    history.table_version = row.get_integer<std::uint16_t>(0);
-  });
-  return history;
 }
 
 std::vector<Command> SqlitePumpStore::load_queued_commands() const {

@@ -33,7 +33,6 @@ class SqlitePumpStore final : public PumpStore {
   std::vector<Command> load_queued_commands() const override;
   std::set<NodeId> load_borrowed_ids() const override;
   std::optional<std::uint16_t> load_table_version() const override;
-  MoveHistory load_move_history() const override;
   HeardDeviceMap load_heard_devices() const override;
   std::vector<ReadingRange> load_ranges(NodeId source) const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
@@ -108,7 +107,6 @@ class SqlitePumpStore final : public PumpStore {
   mutable bool has_lost_heard_devices_ = false;
   mutable bool has_lost_borrowed_ids_ = false;
   mutable bool has_lost_table_version_ = false;
-  mutable bool has_lost_move_history_ = false;
 };
 
 }  // namespace fieldmesh::station

@@ -45,7 +45,7 @@ TEST_F(MigrationTest, KeepsTheRowsOfVersion3WhoseTableVersionIsUnknown) {
   EXPECT_EQ(store->load_table_version(), 2);
 }
 
-TEST_F(MigrationTest, KeepsTheRowsOfVersion4WhoseMoveHistoryIsUnknown) {
+TEST_F(MigrationTest, KeepsTheRowsOfVersion4) {
   Database(path, Database::Access::kReadWrite)
       .execute_script(std::string(kMigrationToVersion2) + kMigrationToVersion3 +
                       kMigrationToVersion4 +
@@ -54,8 +54,6 @@ TEST_F(MigrationTest, KeepsTheRowsOfVersion4WhoseMoveHistoryIsUnknown) {
   EXPECT_EQ(read_integer("PRAGMA user_version"), kSchemaVersion);
   EXPECT_EQ(store->read_inbox(InboxCursor{0}).value().payload[0], 0x2A);
   EXPECT_EQ(store->load_table_version(), 9);
-  EXPECT_EQ(store->load_move_history(), MoveHistory{});
-  EXPECT_TRUE(store->commit_batch({.move_history = MoveHistory{9, {NodeId{5}}}}));
 }
 
 TEST_F(MigrationTest, RecognizesTheRetryOfAGroupMember) {

@@ -119,16 +119,6 @@ TYPED_TEST(PumpStoreContract, ReplacesTheTableVersionOnlyIfTheBatchHasOne) {
   }
 }
 
-TYPED_TEST(PumpStoreContract, ReplacesTheMoveHistoryOnlyIfTheBatchHasOne) {
-  EXPECT_EQ(this->store->load_move_history(), MoveHistory{});
-  for (const MoveHistory& history :
-       {MoveHistory{1, {}}, MoveHistory{UINT16_MAX, {NodeId{1}, NodeId{0xABCDEF}}}}) {
-    ASSERT_TRUE(this->store->commit_batch({.move_history = history}));
-    ASSERT_TRUE(this->store->commit_batch({}));
-    EXPECT_EQ(this->store->load_move_history(), history);
-  }
-}
-
 TYPED_TEST(PumpStoreContract, ListsValveCommandsNewestFirst) {
   constexpr auto kValve = MessageKind::kValve;
   ASSERT_TRUE(this->store->commit_batch(
