@@ -89,7 +89,6 @@ void GroupCommit::stage_valve_report(NodeId source, ByteView payload) {
   const auto report = parse_valve_report(payload);
   // A disk proves only what has happened.
   if (!report || !report->is_applied()) return;
-  stage_valve_outcome(source, report->command_id, report->outcome);
   valve_reports_[source].push_back(*report);
 }
 

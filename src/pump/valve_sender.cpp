@@ -15,7 +15,7 @@ void ValveSender::restore_command(const Command& command, bool has_heard_control
   QueuedCommand queued{command, make_valve_status(command).command};
   // Otherwise the open of a mistyped id would wait for an answer for ever.
   if (queued.is_open() && !has_heard_controller)
-    return stage_outcome(command, ValveOutcome::kUnknown);
+    return stage_outcome(queued, ValveOutcome::kUnknown);
   queued.may_have_arrived = true;
   queued.awaits_report = command.state != MessageState::kQueued;
   if (queued.is_open()) {
@@ -114,8 +114,9 @@ void ValveSender::handle_status(const ValveStatus& status, Instant asked_at) {
     controller_clock_ = {};
   controller_clock_.add_sample(status.time, context_.clock.get_time());
   std::erase_if(queue_, [&](QueuedCommand& command) {
-    ValveOutcome outcome = find_outcome(command, status);
-    command.awaits_report = outcome == ValveOutcome::kUnknown;
+    const ValveOutcome outcome = find_outcome(command, status);
+    command.awaits_report =
+        outcome == ValveOutcome::kUnknown && command.reported_outcome == ValveOutcome::kNone;
     if (outcome == ValveOutcome::kNone || (command.awaits_report && !status.has_delivered_reports))
       return false;
     stage_outcome(command, outcome);
@@ -184,13 +185,14 @@ ValveOutcome ValveSender::bind_command(QueuedCommand& command, const ValveStatus
   return ValveOutcome::kNone;
 }
 
-bool ValveSender::handle_applied_report(MessageId id) {
-  const auto command = std::ranges::find(queue_, id, &Command::id);
-  if (command == queue_.end()) return false;
-  const bool lacks_status = !command->awaits_report;
-  stage_outcome(*command, ValveOutcome::kApplied);
+void ValveSender::handle_report(const ValveReport& report) {
+  const auto command = std::ranges::find(queue_, report.command_id, &Command::id);
+  if (command == queue_.end())
+    return writes_.stage_valve_outcome(controller_, report.command_id, report.outcome);
+  command->reported_outcome = advance_outcome(command->reported_outcome, report.outcome);
+  if (!command->awaits_report) return;
+  stage_outcome(*command, report.outcome);
   queue_.erase(command);
-  return lacks_status;
 }
 
 std::optional<ValveRequest> ValveSender::plan_request(ValveVersion version) const {
@@ -254,11 +256,12 @@ bool ValveSender::has_transmitted_open() const {
   });
 }
 
-void ValveSender::stage_outcome(const Command& command, ValveOutcome outcome) {
+void ValveSender::stage_outcome(const QueuedCommand& command, ValveOutcome outcome) {
+  if (command.reported_outcome != ValveOutcome::kNone) outcome = command.reported_outcome;
   if (command.state == MessageState::kQueued) {
-    writes_.stage_command_state(
-        controller_, command.id,
-        outcome == ValveOutcome::kApplied ? MessageState::kAcknowledged : MessageState::kFailed);
+    const bool has_run = outcome == ValveOutcome::kApplied || is_end_of_opening(outcome);
+    writes_.stage_command_state(controller_, command.id,
+                                has_run ? MessageState::kAcknowledged : MessageState::kFailed);
   }
   writes_.stage_valve_outcome(controller_, command.id, outcome);
 }

@@ -43,8 +43,9 @@ class ValveSender {
 
   /// `asked_at` is when the request was sent that `status` answers.
   void handle_status(const ValveStatus& status, Instant asked_at);
-  /// The command `id` has run. Returns true if no status has shown the valve since.
-  [[nodiscard]] bool handle_applied_report(MessageId id);
+  /// Takes a report for which is_applied(). A command that is under way still waits for its status,
+  /// so that its outcome and the valve's position change together.
+  void handle_report(const ValveReport& report);
 
   /// Returns the next request, without a serial or a deadline. `version` is the last known one.
   std::optional<ValveRequest> plan_request(ValveVersion version) const;
@@ -71,6 +72,8 @@ class ValveSender {
     Instant expires_at{};
     /// Set if an open is withdrawn: its outcome if it proves not to have run.
     std::optional<ValveOutcome> withdrawal;
+    /// What its reports have proved, or kNone.
+    ValveOutcome reported_outcome = ValveOutcome::kNone;
     bool may_have_arrived = false;
     /// It can no longer run, but only a report can tell whether it has.
     bool awaits_report = false;
@@ -95,7 +98,8 @@ class ValveSender {
   /// Binds an unsent command to the version of `status`, which is newer than its acceptance.
   /// Returns the outcome that ends it instead, or kNone.
   ValveOutcome bind_command(QueuedCommand& command, const ValveStatus& status, Instant asked_at);
-  void stage_outcome(const Command& command, ValveOutcome outcome);
+  /// Stages QueuedCommand::reported_outcome instead, if there is one.
+  void stage_outcome(const QueuedCommand& command, ValveOutcome outcome);
 
   const PumpContext& context_;
   GroupCommit& writes_;

@@ -65,10 +65,7 @@ void ValveSession::handle_contact() {
   auto& opening = record_->valve.opening;
   const WallTime now = context_.wall_clock.get_wall_time();
   for (const ValveReport& report : writes_.take_valve_reports(controller_)) {
-    if (sender_.handle_applied_report(report.command_id)) {
-      record_doubt();
-      status_counter_ = record_->highest_counter;  // An earlier status may predate the command.
-    }
+    sender_.handle_report(report);
     if (!is_end_of_opening(report.outcome) || !opening || opening->command_id != report.command_id)
       continue;
     opening.reset();

@@ -37,6 +37,22 @@ TEST_F(ValveTest, CommandIsQueuedThenApplied) {
   }
 }
 
+TEST_F(ValveTest, ReportThatOvertakesTheStatusLeavesThePositionKnown) {
+  MessageId id;
+  const Datagram open = hold_open(id);
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kValveStatus);
+  };
+  deliver_datagram(open);
+  run_for(500ms);
+  ASSERT_EQ(pump.read_messages(MessageKind::kValve).size(), 1);
+  EXPECT_EQ(get_position(), ValvePosition::kOpening);
+  path.settings.drop_filter = nullptr;
+  run_for(3s);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+  EXPECT_EQ(get_position(), ValvePosition::kOpen);
+}
+
 TEST_F(ValveTest, ValveClosesItselfDuringAPartition) {
   const MessageId id = open_valve(100s);
   run_for(1s);
