@@ -10,7 +10,7 @@ struct Diagnostics {
   /// Without the queued messages that the pump has stored since.
   DeviceReport report;
   PumpTime reported_at{};
-  /// Acknowledged messages that the pump's disk has lost, and the controller has yet to send again.
+  /// Acknowledged messages that the controller has yet to send again. The record does not have it.
   std::size_t refill_count = 0;
   PumpTime cloned_at{};
 };

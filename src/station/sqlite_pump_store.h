@@ -8,6 +8,7 @@
 #include "station/command_pruning.h"
 #include "station/disk_loss_log.h"
 #include "station/reading_cursor.h"
+#include "station/stored_coverage.h"
 
 namespace fieldmesh::station {
 
@@ -64,6 +65,9 @@ class SqlitePumpStore final : public PumpStore {
   [[nodiscard]] bool take_command_change() { return std::exchange(has_command_change_, false); }
   client::CursorRanges list_cursor_ranges() const;
 
+  std::map<NodeId, std::size_t> count_pending_messages() const {
+    return station::count_pending_messages(database_);
+  }
   DiskLossLog& get_disk_loss_log() { return disk_loss_log_; }
 
   /// The reason for the latest failure of commit_batch().

@@ -1,11 +1,12 @@
 """After an upgrade from 2455fc9, each reading still belongs to the pump that acknowledged it."""
 
-import sqlite3
+from collections import Counter
 from contextlib import closing
 
 import pytest
 import released_data
 from local_mesh import wait_until
+from released_farm import create_station
 from released_loans import (
     BORROWER,
     CONTROLLERS,
@@ -37,9 +38,16 @@ def upgrade_nodes(mesh, *node_ids):
 
 
 def read_gaps(mesh, pump_id):
-    uri = f"file:{mesh.get_data_directory(pump_id)}/station.db?mode=ro"
-    with closing(sqlite3.connect(uri, uri=True)) as database:
-        return dict(database.execute("SELECT source, sum(message_count) FROM gaps GROUP BY source"))
+    """Returns the lost messages of each controller, and fails on a gap without a count."""
+    station = create_station(mesh, pump_id)
+    station.start_server()
+    answer = station.get_json("gaps")
+    station.stop_server()
+    assert answer["uncounted_gaps"] == []
+    counts = Counter()
+    for gap in answer["gaps"]:
+        counts[gap["controller"]] += gap["message_count"]
+    return counts
 
 
 def read_readings(mesh, pump_id, controller_id):

@@ -75,8 +75,8 @@ TEST_F(RecoveryNoticeTest, NamesSitesAndPeriodsAndLastsAcrossRestarts) {
 
   Recovery recovery = load_notice();
   ControllerTable table;
-  table.entries[kSource].last_seen_at = clock.time;
-  table.entries[NodeId{8}] = {};
+  table.entries[kSource] = {.last_seen_at = clock.time, .has_inventory = true};
+  table.entries[NodeId{8}].last_seen_at = clock.time;
   table.entries[NodeId{9}].is_stored_spare = true;
   recovery.add_unreported_controllers(table);
   EXPECT_THAT(describe_recovery(recovery, sites),

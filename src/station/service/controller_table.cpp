@@ -38,6 +38,7 @@ ControllerEntry make_entry(const ControllerRecord& record, const StateDigest& pu
                         .epoch = record.epoch};
   if (record.battery_percent <= 100) entry.battery_percent = record.battery_percent;
   entry.diagnostics = make_diagnostics(record);
+  entry.has_inventory = record.readings.inventoried_at != PumpTime{};
   return entry;
 }
 
@@ -50,7 +51,7 @@ std::size_t ControllerTable::count_entries(ControllerState state) const {
   });
 }
 
-ControllerTable load_controller_table(PumpClient& pump, const PumpStore& store,
+ControllerTable load_controller_table(PumpClient& pump, const SqlitePumpStore& store,
                                       const SiteIndex& sites) {
   // In this order, no row can be of a later state than `state`.
   const std::vector<ControllerRow> rows = store.load_controllers();
@@ -70,6 +71,11 @@ ControllerTable load_controller_table(PumpClient& pump, const PumpStore& store,
   }
   for (auto& [id, entry] : table.entries) {
     if (table.revoked_ids.contains(id)) entry.state = ControllerState::kRevoked;
+  }
+  for (const auto& [id, count] : store.count_pending_messages()) {
+    const auto entry = table.entries.find(id);
+    if (entry != table.entries.end() && entry->second.diagnostics)
+      entry->second.diagnostics->refill_count = count;
   }
   table.has_storage_error = pump.get_status().storage_error.has_value();
   table.pending_move_ids = list_pending_moves(table, sites);

@@ -21,6 +21,8 @@ struct ControllerEntry {
   std::optional<std::uint8_t> battery_percent;
   std::optional<Epoch> epoch;
   std::optional<Diagnostics> diagnostics;
+  /// The pump has had a whole inventory of its log.
+  bool has_inventory = false;
   /// A spare that this pump has never heard. Nothing waits for it.
   bool is_stored_spare = false;
 };
@@ -42,7 +44,7 @@ struct ControllerTable {
 };
 
 /// Reads the controllers from `store`, so that the node's work does not grow with their number.
-ControllerTable load_controller_table(PumpClient& pump, const PumpStore& store,
+ControllerTable load_controller_table(PumpClient& pump, const SqlitePumpStore& store,
                                       const SiteIndex& sites);
 
 }  // namespace fieldmesh::station

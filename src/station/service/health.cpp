@@ -172,7 +172,7 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
       {"disk_lost", "warning", check_disk_loss(health), has_database},
       {"readings_lost", "warning", check_lost_readings(health.losses, sites), has_database},
       {"readings_unverified", "warning", check_unverified_gaps(health.losses, sites), has_database},
-      {"refill_in_progress", "warning", check_refill(controllers, sites), has_table},
+      {"refill_in_progress", "warning", check_refill(health.losses, sites), has_database},
       {"outbox_filling", "warning", check_outboxes(controllers, health.time, sites), has_table},
       {"irrigation_interrupted", "warning", check_interruptions(health.interrupted_ids, sites),
        has_database},

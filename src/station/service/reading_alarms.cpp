@@ -6,12 +6,6 @@
 namespace fieldmesh::station {
 namespace {
 
-std::size_t get_refill_count(const ControllerEntry& entry) {
-  return entry.diagnostics && entry.state != ControllerState::kRevoked
-             ? entry.diagnostics->refill_count
-             : 0;
-}
-
 void add_legacy_gaps(const Database& database, WallTime cutoff, ReadingLosses& losses) {
   for (Query row = database.start_query(
            "SELECT source, message_count, sequence FROM gaps WHERE detected_at_ms > ?", cutoff);
@@ -32,7 +26,7 @@ void add_legacy_gaps(const Database& database, WallTime cutoff, ReadingLosses& l
 }  // namespace
 
 ReadingLosses load_reading_losses(const Database& database, WallTime now) {
-  ReadingLosses losses;
+  ReadingLosses losses{.refill_counts = count_pending_messages(database)};
   if (Query totals = database.start_query("SELECT lost_count, recovered_count FROM loss_totals");
       totals.fetch_row()) {
     losses.lost_count = totals.get_integer<std::size_t>(0);
@@ -53,10 +47,10 @@ ReadingLosses load_reading_losses(const Database& database, WallTime now) {
   return losses;
 }
 
-std::size_t count_refill_backlog(const ControllerTable& table) {
-  std::size_t count = 0;
-  for (const auto& [id, entry] : table.entries) count += get_refill_count(entry);
-  return count;
+std::size_t count_refill_backlog(const ReadingLosses& losses) {
+  std::size_t total_count = 0;
+  for (const auto& [id, count] : losses.refill_counts) total_count += count;
+  return total_count;
 }
 
 std::optional<std::string> check_lost_readings(const ReadingLosses& losses,
@@ -85,14 +79,12 @@ std::optional<std::string> check_unverified_gaps(const ReadingLosses& losses,
       ids.size(), format_device_list({ids.begin(), ids.end()}, sites));
 }
 
-std::optional<std::string> check_refill(const ControllerTable& table, const SiteIndex& sites) {
+std::optional<std::string> check_refill(const ReadingLosses& losses, const SiteIndex& sites) {
   std::vector<NodeId> ids;
-  for (const auto& [id, entry] : table.entries) {
-    if (get_refill_count(entry) > 0) ids.push_back(id);
-  }
+  for (const auto& [id, count] : losses.refill_counts) ids.push_back(id);
   if (ids.empty()) return std::nullopt;
   return fmt::format("{} messages remain to be refilled from {} controller(s) ({})",
-                     count_refill_backlog(table), ids.size(), format_device_list(ids, sites));
+                     count_refill_backlog(losses), ids.size(), format_device_list(ids, sites));
 }
 
 }  // namespace fieldmesh::station

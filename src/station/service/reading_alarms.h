@@ -1,7 +1,7 @@
 // The alarms about absent readings. Each function returns nullopt unless its alarm is active.
 #pragma once
 
-#include "station/service/controller_table.h"
+#include "station/service/site_index.h"
 
 namespace fieldmesh::station {
 
@@ -9,6 +9,8 @@ namespace fieldmesh::station {
 inline constexpr SequenceNumber kLegacyUnverifiedSequence{UINT32_MAX};
 
 struct ReadingLosses {
+  /// The acknowledged messages that each controller has yet to send again.
+  std::map<NodeId, std::size_t> refill_counts;
   /// The messages that were ever lost, and those of them that have arrived after all.
   std::size_t lost_count = 0;
   std::size_t recovered_count = 0;
@@ -24,11 +26,11 @@ struct ReadingLosses {
 /// those of the controllers that have a gap in that time.
 ReadingLosses load_reading_losses(const Database& database, WallTime now);
 /// Returns the messages that controllers have yet to refill.
-std::size_t count_refill_backlog(const ControllerTable& table);
+std::size_t count_refill_backlog(const ReadingLosses& losses);
 
 std::optional<std::string> check_lost_readings(const ReadingLosses& losses, const SiteIndex& sites);
 std::optional<std::string> check_unverified_gaps(const ReadingLosses& losses,
                                                  const SiteIndex& sites);
-std::optional<std::string> check_refill(const ControllerTable& table, const SiteIndex& sites);
+std::optional<std::string> check_refill(const ReadingLosses& losses, const SiteIndex& sites);
 
 }  // namespace fieldmesh::station

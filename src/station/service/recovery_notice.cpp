@@ -131,7 +131,8 @@ void Recovery::add_unreported_controllers(const ControllerTable& table) {
     const bool was_revoked_before = entry.state == ControllerState::kRevoked &&
                                     entry.last_seen_at &&
                                     *entry.last_seen_at + kMaxContactInterval < loss.last_kept_at;
-    if (!was_revoked_before && !entry.is_stored_spare && entry.last_seen_at < loss.started_at)
+    const bool has_reported = entry.has_inventory && entry.last_seen_at >= loss.started_at;
+    if (!has_reported && !was_revoked_before && !entry.is_stored_spare)
       sites[id].has_reported = false;
   }
 }
