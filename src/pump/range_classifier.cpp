@@ -104,6 +104,14 @@ bool RangeClassifier::add_listed_range(const ListedRange& entry) {
 }
 
 bool RangeClassifier::add_unlisted_range(const ListedRange& entry) {
+  // An earlier release has not accounted for a loan, which the revocation of its holder can lose.
+  if (entry.holder != kNoNode && entry.holder != context_.identity.get_id() &&
+      !context_.revocations.is_revoked(entry.holder)) {
+    for (const ReadingRange& part : table_.list_parts(kUnknownStream, entry.begin, entry.end)) {
+      if (part.state == RangeState::kMigrated)
+        table_.erase_range(kUnknownStream, part.first.sequence, part.end);
+    }
+  }
   const std::vector<ReadingRange> ranges = table_.list_ranges();
   if (entry.holder == context_.identity.get_id()) override_hints(entry, ranges);
   const auto spans = subtract_ranges(entry.begin, entry.end, ranges);
