@@ -62,7 +62,8 @@ def deliver_commands(mesh, payloads):
 def count_lost_readings(mesh):
     uri = f"file:{mesh.get_data_directory(PUMP)}/station.db?mode=ro"
     with closing(sqlite3.connect(uri, uri=True)) as database:
-        return database.execute("SELECT lost_count - recovered_count FROM loss_totals").fetchone()[0]
+        [(count,)] = database.execute("SELECT lost_count - recovered_count FROM loss_totals")
+        return count
 
 
 @pytest.mark.parametrize(("count", "index"), [(1, 0), (3, 0), (3, 1), (3, 2), (19, 18)])

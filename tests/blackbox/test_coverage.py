@@ -8,6 +8,7 @@ import time
 from contextlib import closing
 
 from local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
+from test_diagnostics import get_diagnostics
 
 READING_ALARMS = {"disk_lost", "readings_lost", "readings_unverified", "refill_in_progress"}
 
@@ -57,7 +58,8 @@ def test_restarts_of_intact_nodes_raise_no_alarm(local_mesh, station):
     assert list_states(station, RELAY) == [
         unverified, ("complete", 4), unverified, ("complete", 1), unverified
     ]
-    readings, first_boot = station.get_json("readings")["readings"], get_intervals(station, RELAY)[1]
+    readings = station.get_json("readings")["readings"]
+    first_boot = get_intervals(station, RELAY)[1]
     assert f"{first_boot['stream']}-{first_boot['first_sequence']}" == readings[0]["message_id"]
     assert (first_boot["from_us"], first_boot["to_us"]) == (
         readings[0]["sent_us"], readings[3]["sent_us"]
@@ -87,7 +89,8 @@ def test_pruned_readings_are_neither_complete_nor_requested_again(local_mesh, st
     station.start_server()
     station.deliver_readings(b"1", b"2", b"3")
     through = station.get_json("readings")["readings"][1]["cursor"]
-    assert local_mesh.connect_client(PUMP).call_method("prune", through=through)["deleted_count"] == 2
+    pump = local_mesh.connect_client(PUMP)
+    assert pump.call_method("prune", through=through)["deleted_count"] == 2
     for node_id in (PUMP, RELAY):
         local_mesh.stop_node(node_id)
     local_mesh.start_nodes(PUMP, RELAY)
@@ -106,6 +109,11 @@ def test_empty_pump_reports_what_is_recovered_awaited_and_lost(local_mesh, stati
     pump = local_mesh.connect_client(PUMP)
     command = pump.call_method("valve_open", controller=RELAY, duration_s=3600)
     assert pump.await_message(command["message_id"], RELAY) == "acknowledged"
+    station.deliver_readings(b"follows any report of the open")
+    station.start_server()
+    [_, (_, acknowledged_count), _] = list_states(station, RELAY)
+    assert acknowledged_count > 1350
+    station.stop_server()
     local_mesh.stop_node(THIEF)
     replace_directory(local_mesh, PUMP)
     lost_at_us = time.time() * 1e6
@@ -116,13 +124,17 @@ def test_empty_pump_reports_what_is_recovered_awaited_and_lost(local_mesh, stati
     wait_until(lambda: get_site_recovery(station, RELAY).get("recovered"))
     local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
     local_mesh.stop_node(PUMP)
-    local_mesh.start_nodes(PUMP)
+    start_pump(local_mesh)
     site = get_site_recovery(station, RELAY)
     counts = [site[name]["message_count"] for name in ("recovered", "awaited", "lost")]
-    assert sum(counts) == 1351, "the readings, and the report of the open"
+    assert sum(counts) == acknowledged_count
     assert site["lost"]["to_us"] <= site["recovered"]["from_us"] <= site["recovered"]["to_us"]
     assert site["recovered"]["to_us"] <= site["awaited"]["from_us"] <= lost_at_us
     alarms = station.get_alarms()
+    assert f"\nfieldmesh_refill_backlog_messages {counts[1]}\n" in (
+        station.send_request("/metrics")[1].decode()
+    )
+    assert get_diagnostics(station, RELAY)["refill_count"] == counts[1]
     assert f"{counts[1]} messages remain" in alarms["refill_in_progress"]
     assert f'Lost: {counts[2]} messages of 1 controller(s) ({RELAY} "Long Acre")' in (
         alarms["disk_lost"]
@@ -138,7 +150,8 @@ def test_empty_pump_reports_what_is_recovered_awaited_and_lost(local_mesh, stati
     wait_until(lambda: list_reading_alarms(station) == {"disk_lost", "readings_lost"})
     recovery = station.get_json("recovery")["recovery"]
     assert (recovery["kind"], recovery["awaited_count"]) == ("empty", 0)
-    assert recovery["recovered_count"] + recovery["lost_count"] == 1352
+    found_count = recovery["recovered_count"] + recovery["lost_count"]
+    assert found_count == acknowledged_count + 1, "with THIEF's"
     assert recovery["lost_count"] == station.get_json("gaps")["gaps"][0]["message_count"]
     assert not local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
 

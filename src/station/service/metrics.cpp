@@ -71,8 +71,8 @@ std::string format_metrics(const Health& health) {
       writer.add_sample("code", alarm.code, alarm.message ? 1 : 0);
   }
   if (health.available_bytes) {
-  writer.add_metric("refill_backlog_messages", "Messages that controllers have yet to refill.",
-                    count_refill_backlog(health.losses));
+    writer.add_metric("refill_backlog_messages", "Messages that controllers have yet to refill.",
+                      count_refill_backlog(health.losses));
     writer.add_metric("lost_messages_total", "Messages that could not be refilled.",
                       health.losses.lost_count);
     writer.add_metric("recovered_messages_total", "Lost messages that have arrived after all.",
