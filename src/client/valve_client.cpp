@@ -14,6 +14,8 @@ namespace {
 /// Leaves room for a separator and a controller's id.
 constexpr std::size_t kMaxGroupRequestIdBytes = 119;
 constexpr std::size_t kMaxSuggestedBlockCount = 20;
+/// No command has this id, so a status with it lists none.
+constexpr const char* kUnusedMessageId = "0000000000000000-0";
 
 RequestError describe_unknown_block(const std::string& block, const std::vector<Site>& sites) {
   std::set<std::string> names;
@@ -167,7 +169,9 @@ Reply<void> ValveClient::add_default_version(Json& request) {
   if (request.at("method") != "valve_open" || request.contains("if_version")) return {};
   Json token;
   if (request.contains("controller")) {
-    const Json query{{"method", "valve_status"}, {"controller", request.at("controller")}};
+    const Json query{{"method", "valve_status"},
+                     {"controller", request.at("controller")},
+                     {"message_id", kUnusedMessageId}};
     FIELDMESH_TRY_ASSIGN(Json status,
                          client_.call_method<Json>(timeout_, &NodeClient::send_request, query));
     token = status.at("valve_state")["version_token"];
@@ -196,6 +200,7 @@ Reply<Json> ValveClient::make_member_request(Json request) const {
         fmt::format("the request id of a group must have 1 to {} bytes", kMaxGroupRequestIdBytes));
   }
   if (request.contains("message_id")) return reject_request("a group takes no message_id");
+  if (request.at("method") == "valve_status") request["message_id"] = kUnusedMessageId;
   if (!request.contains("if_version")) return request;
   if (request.at("method") != "valve_open")
     return reject_request("a close of a group takes no if_version");

@@ -32,15 +32,17 @@ Query start_page_query(const Database& database, std::string_view columns,
                               page.cutoff);
 }
 
-/// Returns the position of the first command from `position` on, unless it is newer than `cutoff`.
-std::optional<std::uint64_t> find_old_command(const Database& database, std::uint64_t position,
-                                              WallTime cutoff, WallTime now) {
-  Query row = database.start_query(
-      "SELECT position, created_at_ms FROM commands WHERE position >= ? ORDER BY position LIMIT 1",
-      position);
+/// Returns the position of the first command from `position` on, unless a whole page of commands
+/// from there is newer than `cutoff`.
+std::optional<std::uint64_t> find_old_page(const Database& database, std::uint64_t position,
+                                           WallTime cutoff, WallTime now) {
   // A date in the future says nothing about the commands that follow.
-  if (!row.fetch_row() || (row.get_time(1) >= cutoff && row.get_time(1) <= now))
-    return std::nullopt;
+  Query row = database.start_query(
+      "SELECT min(position), max(created_at_ms NOT BETWEEN ? AND ?) FROM "
+      "(SELECT position, created_at_ms FROM commands WHERE position >= ? ORDER BY position LIMIT "
+      "?)",
+      cutoff, now, position, CommandPage::kSize);
+  if (!row.fetch_row() || !row.get_integer<bool>(1)) return std::nullopt;
   return row.get_integer<std::uint64_t>(0);
 }
 
@@ -50,8 +52,8 @@ std::vector<std::pair<CommandPage, std::size_t>> list_prunable_pages(const Datab
                                                                      WallTime cutoff,
                                                                      WallTime now) {
   std::vector<std::pair<CommandPage, std::size_t>> pages;
-  for (auto position = find_old_command(database, 0, cutoff, now); position;
-       position = find_old_command(database, *position + CommandPage::kSize, cutoff, now)) {
+  for (auto position = find_old_page(database, 0, cutoff, now); position;
+       position = find_old_page(database, *position + CommandPage::kSize, cutoff, now)) {
     const CommandPage page{*position, cutoff};
     Query row = start_page_query(database, "count(*)", page);
     if (row.fetch_row() && row.get_integer<std::size_t>(0) > 0)

@@ -208,6 +208,10 @@ ALTER TABLE inbox_pruning ADD COLUMN pruned_failure_count INTEGER NOT NULL DEFAU
 
 -- A status now usually gives a valve command its outcome before the report does.
 CREATE INDEX valve_changes_by_command ON valve_changes (destination, stream, sequence);
+
+-- An interruption can also be the late outcome of an unknown open.
+DROP INDEX interrupted_commands;
+CREATE INDEX interrupted_commands ON commands (updated_at_ms) WHERE valve_outcome IN (5, 17);
 )sql";
 
 /// The script at index N migrates version N to version N + 1.

@@ -3,6 +3,7 @@
 import json
 import signal
 import sqlite3
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -69,6 +70,18 @@ def test_prune_keeps_the_commands_that_still_decide(station):
     assert list_sequences(station, 51) == [2, *range(23, 33)]
     assert list_sequences(station, 52) == [0, *range(11, 21)]
     assert len(list_sequences(station, 53)) == 20
+
+
+def test_one_recent_date_does_not_stop_pruning(station):
+    insert_closes(station, (51, 1, APPLIED), first_ms=START_MS + 1000 * DAY_MS)
+    insert_closes(station, (50, 20, APPLIED))
+    assert prune_before(station, "2022-01-01", "--yes")["deleted_command_count"] == 10
+
+
+def test_late_report_of_an_interruption_raises_the_alarm(station):
+    insert_closes(station, (50, 1, "3, 17"), first_ms=time.time_ns() // 1_000_000)
+    station.start_server()
+    assert "(50)" in station.get_alarms()["irrigation_interrupted"]
 
 
 def test_pruned_request_id_does_not_run_again(station):

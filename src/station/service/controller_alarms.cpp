@@ -25,14 +25,15 @@ std::vector<NodeId> find_unrevoked_ids(const ControllerTable& table, Predicate i
 }  // namespace
 
 std::vector<NodeId> query_interrupted_ids(const Database& database, WallTime now) {
-  static_assert(to_underlying(ValveOutcome::kInterrupted) == 5,
+  static_assert(to_underlying(ValveOutcome::kInterrupted) == 5 &&
+                    to_underlying(ValveOutcome::kLateInterrupted) == 17,
                 "see the index interrupted_commands");
   std::set<NodeId> ids;
   // A command from before the restart that had no effect does not clear the alarm. The named
   // indexes keep the planner from scanning every command.
   for (Query row = database.start_query(
            fmt::format("SELECT destination FROM commands AS last INDEXED BY interrupted_commands "
-                       "WHERE valve_outcome = 5 AND updated_at_ms > ? AND NOT EXISTS ("
+                       "WHERE valve_outcome IN (5, 17) AND updated_at_ms > ? AND NOT EXISTS ("
                        "  SELECT 1 FROM commands INDEXED BY commands_by_kind"
                        "  WHERE destination = last.destination AND kind = last.kind"
                        "  AND position > last.position"
