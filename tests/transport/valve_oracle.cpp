@@ -115,7 +115,7 @@ void ValveOracle::check_command(MessageId id, AcceptedCommand& command) {
 void ValveOracle::check_position(PumpTestNode& pump, bool is_informed) {
   auto& controller = testbed_.controller;
   const auto close_time = controller.transport->get_valve().get_close_time();
-  if (!close_time || *close_time <= controller.get_time()) return;
+  if (!opening_ || !close_time || *close_time <= controller.get_time()) return;
   const ValveState state = pump.transport->get_valve_state(kControllerId);
   const WallTime now = testbed_.environment.get_wall_time();
   if (&pump != opening_->pump && !is_informed) {
