@@ -14,7 +14,8 @@ A controller adds a range with each boot. `compute_coverage` needs all ranges of
 | Store the alarm intervals at each commit | Not built: a refill changes ranges with each reading, so the radio thread would read a controller's history each time |
 | A query that drops each recent range which continues another, then coverage for the rest | Chosen. Ten years of daily boots cost no more SQLite instructions than ten days. |
 
-The query repeats one rule of `compute_coverage`, so a random test checks that it misses no alarm. Our first index was partial (`detected_at_ms > 0`).
+The query repeats one rule of `compute_coverage`, so a random test checks that it misses no alarm. Its first version could not fail, because each controller's first range made it a candidate; a mutation showed that.
+Our first index was partial (`detected_at_ms > 0`).
 SQLite then took that term as the lower bound and read all history: 25,840 instructions against 626. The test that counts instructions found it.
 
 The two Prometheus counters cannot be queries, because they must not fall when a missing reading arrives after all. They add each commit's net change.
@@ -34,7 +35,7 @@ and 2 million readings, the first start took 1.2 s instead of 0.15 s, and 65% of
 It reads the old tables before its transaction, and yields plain SQL. That keeps the deferral on a full disk as it was, and lets it skip a damaged inbox page.
 
 We considered marking every number below a controller's position as accounted for. That would also hide a later, true loss of the readings that a borrower holds. It marks only what the old record had accounted for;
-records of 0.1.0 and 0.2.0 have only the position.
+records of 0.1.0 and 0.2.0 have only the position. For those it did hide that loss, as the test with a loan of 0.2.0 showed. So an inventory that names another unrevoked pump now replaces the mark.
 
 ## The notice of a lost disk
 

@@ -163,7 +163,7 @@ def test_restored_pump_reports_its_backup_and_the_refill(local_mesh, station, tm
     replace_directory(local_mesh, PUMP, tmp_path / "backup")
     start_pump(local_mesh)
     station.start_server()
-    assert "restored database" in station.get_alarms()["disk_lost"]
+    assert "restored or copied database" in station.get_alarms()["disk_lost"]
     station.deliver_readings(b"new")
     recovery = station.get_json("recovery")["recovery"]
     assert recovery["last_kept_us"] == station.get_json("readings")["readings"][0]["received_us"]

@@ -8,9 +8,13 @@ from contextlib import closing
 
 import pytest
 from local_mesh import PUMP, RELAY, wait_until
-from test_valve_states import run_or_skip
 
 PAGE_BYTES = 4096
+
+
+def run_or_skip(*command):
+    if subprocess.run(command, check=False).returncode != 0:
+        pytest.skip(f"{command[0]} is not available to this user")
 
 
 def find_root_offset(path, name):

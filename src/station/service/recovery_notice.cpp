@@ -166,7 +166,7 @@ std::string describe_recovery(const Recovery& recovery, const SiteIndex& sites) 
   const DiskLoss& loss = recovery.loss;
   std::string text = fmt::format(
       "the pump started at {} with {} database{}. Recovered: {}. Awaited: {}. Lost: {}. ",
-      format_to_seconds(loss.started_at), loss.is_empty ? "an empty" : "a restored",
+      format_to_seconds(loss.started_at), loss.is_empty ? "an empty" : "a restored or copied",
       loss.last_kept_at ? " whose last message arrived at " + format_to_seconds(*loss.last_kept_at)
                         : "",
       describe_messages(recovery, &SiteRecovery::recovered, sites),
