@@ -37,9 +37,8 @@ void KeyManager::load_key() {
   revocations_.await_ids(key_store_.load_checksum(),
                          stored ? stored->state_digest == state.digest : state.epoch == Epoch{0});
   if (revocations_.has_lost_orders()) return;
-  // The orders may come from a backup, which has no key, so nothing shows that the node had epoch
-  // 0.
-  const bool is_key_unknown = !stored && state.epoch != Epoch{0};
+  // A pump's orders may come from a backup, which has no key, so it may never have had epoch 0.
+  const bool is_key_unknown = environment_.identity.is_pump() && !stored && state.epoch != Epoch{0};
   // The provisioned key is not in the store.
   if (state.epoch == Epoch{0} || !stored) {
     stored = StoredKey{Epoch{0}, revocations_.compute_empty_digest(),
