@@ -15,7 +15,8 @@ gets the name of the replaced directory first. A kill then leaves at worst an un
 The copy is made by the code of `backup`, so a plain copy's log is applied and checked, and the result has no epoch key and no token. If the previous directory has reached a higher epoch, its
 orders are kept: the usual reason for a restore is a damaged database, and that is no reason to forget a revocation.
 
-A pump that started with orders but no key announced the provisioned key of epoch 0, which a subscriber saw as a step back. It now announces no key until it has one.
+A pump that started with orders but no key announced the provisioned key of epoch 0, which a subscriber saw as a step back. After a restore, the daemon now omits that event. Omitting it in the core was tried first, and failed
+`NodeThatRestartsBeforeItsFirstKeyReportsEpochZero`: after a crash between a node's first order and its key, epoch 0 is its last key, and the checker needs it.
 
 **Files that are copied by hand.** Two histories from one copy counted through the same log generations. A random generation cannot be verified, but a random choice among 2,048 values that a hash of
 the previous one determines can. Two histories then agree once in 2,048 times, and an unrelated log passes once in 4,096, where a counter always caught an old copy of the same history.

@@ -20,6 +20,10 @@ std::string describe_status(const client::Status& status) {
              fmt::format("device {} keeps offering other network keys", status.key_suspect));
   }
   add_line("Revoked ids", status.revoked_count);
+  if (status.are_revocations_unconfirmed) {
+    add_line("Witnesses", fmt::format("{} of {}; revocations unconfirmed", status.witness_count,
+                                      status.required_witness_count));
+  }
   add_line("Rotations", status.rotation_count);
   add_line("Neighbours", fmt::format("{}{}", status.neighbor_count,
                                      status.is_reconciled ? "" : " (not yet reconciled)"));

@@ -132,7 +132,11 @@ struct Status {
   std::optional<std::string> storage_error;
   /// An order is corrupt or could not be stored. The node holds no key until it has that order.
   bool is_missing_orders = false;
+  /// These four are as in a pump's QuarantineStatus.
   bool is_quarantined = false;
+  bool are_revocations_unconfirmed = false;
+  std::size_t witness_count = 0;
+  std::size_t required_witness_count = 0;
   /// The pump has recognised a restore at its start.
   bool is_restored = false;
   /// The messages that the inbox has taken since the daemon started.
@@ -144,11 +148,12 @@ inline constexpr std::string_view kMissingOrdersNotice =
     "and without a key all traffic, until it gets that order from a neighbour or from "
     "`fieldmesh submit`";
 inline constexpr std::string_view kQuarantineNotice =
-    "the pump's revocation state may be outdated, so it exchanges no readings or commands. It "
-    "waits for each revocation that its identity or site list shows, and after a restore for most "
-    "of its controllers. If that does not end, submit an order from `fieldmesh rotate "
-    "--cumulative`, "
-    "then run `fieldmesh confirm-restore`";
+    "revocations unconfirmed: the pump's disk may predate an order, so it stores no reading and "
+    "sends only closes. It waits for another pump or enough of its controllers, and for each "
+    "revocation that its identity or site list shows. If that does not end, submit an order from "
+    "`fieldmesh rotate --cumulative`, then run `fieldmesh confirm-restore`";
+/// An ordinary start ends its quarantine sooner.
+inline constexpr std::chrono::seconds kQuarantineAlarmDelay{5};
 
 struct EpochEvent {
   Epoch epoch{};

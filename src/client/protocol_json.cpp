@@ -255,6 +255,9 @@ void to_json(Json& json, const Status& status) {
           {"key_suspect", status.key_suspect == kNoNode ? Json() : Json(status.key_suspect)},
           {"missing_orders", status.is_missing_orders},
           {"quarantined", status.is_quarantined},
+          {"revocations_unconfirmed", status.are_revocations_unconfirmed},
+          {"witness_count", status.witness_count},
+          {"required_witness_count", status.required_witness_count},
           {"restored", status.is_restored},
           {"received_message_count", status.received_message_count},
           {"neighbor_count", status.neighbor_count},
@@ -285,6 +288,9 @@ void from_json(const Json& json, Status& status) {
             .drop_counts = json.at("drop_counts"),
             .is_missing_orders = json.value("missing_orders", false),
             .is_quarantined = json.value("quarantined", false),
+            .are_revocations_unconfirmed = json.value("revocations_unconfirmed", false),
+            .witness_count = json.value("witness_count", std::size_t{0}),
+            .required_witness_count = json.value("required_witness_count", std::size_t{0}),
             .is_restored = json.value("restored", false),
             .received_message_count = json.value("received_message_count", std::uint64_t{0})};
   if (const Json& pump = json.at("pump"); !pump.is_null()) status.pump = pump.get<NodeId>();

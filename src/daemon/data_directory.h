@@ -92,7 +92,6 @@ class DataDirectory {
 
   std::filesystem::path get_manifest_path() const { return path_ / "node.json"; }
   std::filesystem::path get_anchor_path() const;
-
   /// Stands in for an anchor that node.json has no space for. Its name has that file's change time.
   std::filesystem::path get_unsaved_anchor_path() const;
   bool has_original_anchor() const;

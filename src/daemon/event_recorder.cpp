@@ -14,6 +14,7 @@ std::optional<Changes> EventRecorder::take_changes() {
 }
 
 void EventRecorder::on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) {
+  if (epoch == Epoch{0} && is_provisioned_key_hidden_) return;
   const auto key_id = take_prefix<client::KeyId>(commitment);
   record_event(client::EpochEvent{epoch, key_id});
   spdlog::info("adopted key {} of epoch {}", encode_hex(key_id), to_underlying(epoch));

@@ -24,6 +24,8 @@ class EventRecorder final : public Observer {
   const EventLog& get_log() const { return log_; }
   /// Returns nullopt if there was no event and no new message since the previous call.
   std::optional<Changes> take_changes();
+  /// Records no adoption of epoch 0.
+  void hide_provisioned_key() { is_provisioned_key_hidden_ = true; }
 
   void on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) override;
   void on_epoch_retired(Epoch epoch) override;
@@ -44,6 +46,7 @@ class EventRecorder final : public Observer {
   std::set<NodeId> reported_ids_;
   Changes changes_;
   bool has_changes_ = false;
+  bool is_provisioned_key_hidden_ = false;
 };
 
 }  // namespace fieldmesh::daemon

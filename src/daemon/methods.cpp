@@ -14,6 +14,7 @@ client::Status get_status(NodeHost& host, const Request& request) {
   const Identity& identity = host.get_identity();
   const NodeStatus node = host.get_node().get_status();
   const MeshStatus& mesh = node.mesh;
+  const QuarantineStatus quarantine = host.get_role().get_quarantine_status();
   client::Status status{.node = identity.get_id(),
                         .role = identity.certificate.role,
                         .uptime_s = std::chrono::duration<double>(host.get_uptime()).count(),
@@ -28,7 +29,10 @@ client::Status get_status(NodeHost& host, const Request& request) {
                         .last_inbox_cursor = node.last_inbox_cursor,
                         .storage_error = host.get_storage_error(),
                         .is_missing_orders = mesh.is_missing_orders,
-                        .is_quarantined = host.get_role().is_quarantined()};
+                        .is_quarantined = quarantine.is_active,
+                        .are_revocations_unconfirmed = quarantine.is_unconfirmed,
+                        .witness_count = quarantine.witness_count,
+                        .required_witness_count = quarantine.required_witness_count};
   status.is_restored = host.get_role().has_detected_restore();
   status.received_message_count =
       to_underlying(node.last_inbox_cursor) - to_underlying(host.get_boots().back().initial_cursor);

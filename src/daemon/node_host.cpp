@@ -65,6 +65,9 @@ Result<> NodeHost::start_node(const MeshSettings& settings, const RoleFactory& c
 void NodeHost::restate_revocations() {
   PageMap pages(flash_);
   const RevocationLog log(pages, crypto_, identity_.root_key, recorder_);
+  // A backup has orders but no key, so its node falls back to a key that it has long retired.
+  if (directory_.is_restored() && log.get_state().epoch != Epoch{0})
+    recorder_.hide_provisioned_key();
   std::set<NodeId> restated_ids;
   for (std::size_t order_index = 0; order_index < log.get_order_count(); ++order_index) {
     for (const NodeId id : read_order_ids(log, order_index)) {
@@ -126,9 +129,13 @@ void NodeHost::schedule_timer(Instant deadline) {
 }
 
 void NodeHost::update_quarantine() {
-  if (std::exchange(is_quarantined_, role_->is_quarantined()) == role_->is_quarantined()) return;
-  if (is_quarantined_) return spdlog::warn("{}", client::kQuarantineNotice);
-  spdlog::info("the restored revocation state is confirmed");
+  const bool is_active = role_->get_quarantine_status().is_active;
+  if (is_active && get_uptime() >= client::kQuarantineAlarmDelay &&
+      !std::exchange(has_logged_quarantine_, true)) {
+    spdlog::warn("{}", client::kQuarantineNotice);
+  }
+  if (std::exchange(is_quarantined_, is_active) == is_active || is_active) return;
+  spdlog::info("the revocation state is confirmed");
   if (!directory_.is_restored()) return;
   // After a failure, the next start asks for a confirmation again.
   if (auto result = directory_.mark_current(); !result) spdlog::warn("{}", result.error().message);

@@ -70,6 +70,7 @@ class NodeHost {
   std::optional<std::string> storage_error_;
   Instant flash_retry_at_{};
   bool is_quarantined_ = false;
+  bool has_logged_quarantine_ = false;
 };
 
 }  // namespace fieldmesh::daemon

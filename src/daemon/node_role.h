@@ -6,6 +6,7 @@
 #include "client/request.h"
 #include "core/node.h"
 #include "daemon/data_directory.h"
+#include "pump/quarantine.h"
 
 namespace fieldmesh::daemon {
 
@@ -49,8 +50,7 @@ class NodeRole {
   virtual std::optional<std::string> get_storage_error() const { return std::nullopt; }
   /// True if a pump has started from a restored directory or a replaced database.
   virtual bool has_detected_restore() const { return false; }
-  /// True while a node that started from a restored directory exchanges no payload.
-  virtual bool is_quarantined() { return false; }
+  virtual QuarantineStatus get_quarantine_status() { return {}; }
 };
 
 /// Everything referenced here outlives the role.

@@ -36,7 +36,8 @@ ByteVector read_stored_order(const RevocationLog& log, std::size_t order_index) 
 std::unique_ptr<Stream> open_order_stream(NodeHost& host, Request& request) {
   request.reject_unknown_fields();
   const MeshStatus mesh = host.get_node().get_status().mesh;
-  if (mesh.is_missing_orders || !mesh.is_reconciled || host.get_role().is_quarantined()) {
+  if (mesh.is_missing_orders || !mesh.is_reconciled ||
+      host.get_role().get_quarantine_status().is_active) {
     throw RequestFailure("orders_missing",
                          "this node may lack an order, because it has not caught up with its "
                          "neighbours; wait, or use another node");

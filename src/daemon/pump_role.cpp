@@ -44,7 +44,7 @@ class PumpRole final : public NodeRole {
     update_listed_pumps();  // The next summary can fail a command that is already queued.
   }
   bool has_detected_restore() const override { return restore_.has_detected_restore(); }
-  bool is_quarantined() override { return node_.get_quarantine().is_active(); }
+  QuarantineStatus get_quarantine_status() override { return node_.get_quarantine().get_status(); }
 
   bool is_batched_method(const std::string& method) const override {
     return CommandMethods::is_batched_method(method);

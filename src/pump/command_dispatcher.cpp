@@ -270,7 +270,7 @@ Instant CommandDispatcher::send_next_segment(PumpSession& session) {
   const Instant now = context_.clock.get_time();
   const Instant poll_at = now + kReachabilityPollInterval;
   const CommandAccess access = policy_.get_access(controller);
-  if (access == CommandAccess::kNone || !context_.network.is_reachable(controller)) return poll_at;
+  if (!context_.network.is_reachable(controller)) return poll_at;
   ValveSession& valve = session.get_valve();
   const bool has_all_access = access == CommandAccess::kAll;
   const bool is_request_due =

@@ -31,7 +31,7 @@ struct OpenOrigin {
 };
 
 /// What a pump may send to a controller at present.
-enum class CommandAccess : std::uint8_t { kNone, kCloses, kAll };
+enum class CommandAccess : std::uint8_t { kCloses, kAll };
 
 /// The decisions that depend on the pump's assignments and on its quarantine.
 struct CommandPolicy {

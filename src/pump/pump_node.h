@@ -18,6 +18,7 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
             },
             find_highest_state(store)) {
     get_quarantine().set_summary_exchange(get_summary_exchange());
+    get_quarantine().start_quarantine(/*is_restored=*/false);
   }
 
   /// Reports that the store is a backup or another copy. Call it before any other method.

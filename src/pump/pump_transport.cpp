@@ -32,14 +32,8 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
 void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
   if (context_.is_either_revoked(origin)) return;
   if (const auto header = parse_up_header(segment)) {
-    if (quarantine_.is_awaiting_first_contact() && sessions_.contains(origin) &&
-        sessions_.at(origin).has_pending_handshake()) {
-      const auto answer =
-          sessions_.at(origin).open_handshake_answer(segment, context_.revocations.get_state());
-      if (answer) quarantine_.handle_first_contact(origin, *answer);
-    }
-    if (quarantine_.needs_witness(origin)) handle_quarantined_segment(origin, segment);
-    if (!quarantine_.blocks_payloads(origin)) handle_session_segment(origin, *header, segment);
+    if (quarantine_.is_confirmed() || screen_segment(origin, *header, segment))
+      handle_session_segment(origin, *header, segment);
   } else if (const auto hello = parse_session_hello(segment)) {
     handle_hello(origin, *hello);
   } else if (get_segment_type(segment) == SegmentType::kPacingRequest) {
@@ -120,6 +114,7 @@ void PumpTransport::run_timers() {
   const bool has_attempted = std::exchange(last_commit_deadline_, deadline) != deadline;
   if (deadline == kNever || (has_attempted && writes_.has_failed())) queue_replies();
   quarantine_.run_timers();
+  release_held_segments();
   summaries_.run_timers();
   inventories_.run_timers();
   commands_.send_due_commands();
@@ -263,8 +258,8 @@ CommandPolicy PumpTransport::make_command_policy() {
                        (is_moved_away(id) || context_.is_either_revoked(id));
               },
           .get_access =
-              [this](NodeId id) {
-                return quarantine_.blocks_payloads(id) ? CommandAccess::kNone : CommandAccess::kAll;
+              [this](NodeId /*id*/) {
+                return quarantine_.is_active() ? CommandAccess::kCloses : CommandAccess::kAll;
               },
           .prepare_message = [this] { loans_.store_table_version(); }};
 }
@@ -334,13 +329,39 @@ void PumpTransport::apply_loans(NodeId controller, PumpSession& session) {
   }
 }
 
-void PumpTransport::handle_quarantined_segment(NodeId origin, ByteView segment) {
-  const auto session = sessions_.find(origin);
-  if (session == sessions_.end() || !session->second.has_pending_handshake()) {
-    // A segment under a restored session may be a replay. The reject causes a handshake.
-    replies_.push_segment(origin, encode_reject(make_reject(segment)));
-  } else if (session->second.open_handshake_answer(segment, context_.revocations.get_state())) {
+bool PumpTransport::screen_segment(NodeId origin, const UpHeader& header, ByteView segment) {
+  const auto entry = sessions_.find(origin);
+  PumpSession* const session = entry == sessions_.end() ? nullptr : &entry->second;
+  const bool has_handshake = session != nullptr && session->has_pending_handshake();
+  if (const auto answer =
+          has_handshake ? session->open_handshake_answer(segment, context_.revocations.get_state())
+                        : std::nullopt) {
+    const std::optional<UpControl> control =
+        header.type == SegmentType::kUpControl ? parse_up_control(*answer) : std::nullopt;
+    if (!session->get_record() && control && control->page && control->page->has_earlier_session)
+      quarantine_.handle_lost_disk(origin);
     quarantine_.add_witness(origin);
+  }
+  if (!quarantine_.is_active()) {
+    release_held_segments();
+    return true;
+  }
+  // A segment under a stored session may be a replay. The reject causes a handshake.
+  const bool is_challenged = !has_handshake && quarantine_.try_reserve_challenge(origin);
+  if (is_challenged) replies_.push_segment(origin, encode_reject(make_reject(segment)));
+  // A close needs the controller's session and its valve's version.
+  if (!header.is_message() && session != nullptr &&
+      session->get_valve().get_sender().has_queued_close()) {
+    return true;
+  }
+  if (!is_challenged) quarantine_.hold_segment(origin, segment);
+  return false;
+}
+
+void PumpTransport::release_held_segments() {
+  for (const auto& [origin, segment, received_at] : quarantine_.take_held_segments()) {
+    if (!context_.is_either_revoked(origin))
+      handle_session_segment(origin, parse_up_header(segment).value(), segment);
   }
 }
 

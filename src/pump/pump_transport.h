@@ -130,8 +130,10 @@ class PumpTransport {
   void fail_outdated_messages();
   /// A revoked controller states no position. Requires that `earlier_opens_end_at_` has passed.
   void clear_revoked_valve_doubts();
-  /// Uses `segment` only as evidence of its origin's state.
-  void handle_quarantined_segment(NodeId origin, ByteView segment);
+  /// Uses `segment` as evidence for an unconfirmed state. Returns true if its session may handle
+  /// it.
+  [[nodiscard]] bool screen_segment(NodeId origin, const UpHeader& header, ByteView segment);
+  void release_held_segments();
   std::set<NodeId> list_controller_ids(bool includes_moved) const;
   ConfirmationTable build_confirmation_table() const;
   /// Answers the controllers whose writes are durable. The others get only their handshakes.

@@ -2,79 +2,165 @@
 
 #include <utility>
 
-#include "core/transport/control_message.h"
-#include "core/transport/segment.h"
 #include "pump/pump_limits.h"
 #include "pump/summary_exchange.h"
 
 namespace fieldmesh {
 namespace {
 
-/// A solicitation may cause a path search, so the pause after each round over the awaited
-/// controllers doubles.
-constexpr Duration kSolicitationInterval = 1s;
+/// The neighbours usually confirm the state within this time, without a solicitation.
+constexpr Duration kFirstSolicitationDelay = 1s;
+/// A solicitation may cause a path search, so the pause after each round over the electorate
+/// doubles.
+constexpr Duration kSolicitationInterval = 500ms;
 constexpr Duration kMaxSolicitationPause = 32s;
+/// A poll may query neighbours. A pump that serves without a confirmation may poll for ever.
+constexpr Duration kInactivePollInterval = 10s;
+/// Quarantine::kMaxHoldTime at the full load of a pump.
+constexpr std::size_t kMaxHeldSegmentCount = 1024;
 
 }  // namespace
 
 void Quarantine::start_quarantine(bool is_restored, FarmRecords records) {
   records_ = std::move(records);
-  listed_ids_.assign(records_.revoked_ids.begin(), records_.revoked_ids.end());
   is_restored_ = is_restored;
-  started_at_ = context_.clock.get_time();
+  has_started_empty_ = !is_restored && list_controllers_(/*includes_moved=*/true).empty();
+  started_at_ = poll_at_ = context_.clock.get_time();
+  is_confirmed_ = false;
+  has_lost_disk_ = false;
+  excluded_id_ = kNoNode;
   digest_.reset();
-  const bool is_store_empty = list_controllers_(/*includes_moved=*/true).empty();
-  // A pump that has served a controller from this store is most likely waiting for a new order.
-  is_active_ = is_restored || (is_store_empty && lacks_known_revocation());
-  const std::size_t listed_controller_count =
-      std::ranges::count_if(records_.provisioned_pumps, [this](const auto& entry) {
-        return entry.second == context_.identity.get_id() &&
-               !records_.revoked_ids.contains(entry.first);
-      });
-  has_several_controllers_ = listed_controller_count >= kReplicaCount;
-  is_awaiting_first_contact_ = is_store_empty && !is_restored;
+  refresh_state();
+  is_active_ =
+      is_restored || is_outdated_ ||
+      (!has_started_empty_ && (!electorate_.empty() || context_.revocations.is_missing_orders()));
   publish_confirmation();
+}
+
+void Quarantine::end_quarantine() {
+  is_active_ = false;
+  is_confirmed_ = true;
+  records_ = {};
+  electorate_.clear();
+  witness_ids_.clear();
+  publish_confirmation();
+}
+
+QuarantineStatus Quarantine::get_status() const {
+  if (is_confirmed_) return {};
+  QuarantineStatus status{is_active_, true, count_votes(), get_required_count()};
+  if (is_restored_) {
+    status.required_witness_count = std::max(kReplicaCount, electorate_.size() / 2 + 1);
+  }
+  return status;
 }
 
 void Quarantine::publish_confirmation() {
-  context_.network.set_state_unconfirmed(is_active_ || !listed_ids_.empty() ||
-                                         (is_awaiting_first_contact_ && has_several_controllers_));
+  // A pump that serves controllers of its own knows as much as one that they have confirmed.
+  context_.network.set_state_unconfirmed(
+      !is_confirmed_ && (is_active_ || list_controllers_(/*includes_moved=*/true).empty()));
 }
 
-void Quarantine::unblock_payloads() {
-  is_active_ = false;
-  records_.revoked_ids.clear();
-  listed_ids_.clear();
-  publish_confirmation();
-}
-
-void Quarantine::handle_first_contact(NodeId id, ByteView payload) {
-  const std::optional<UpControl> control = parse_up_control(payload);
-  if (!control || !control->page) return;
+void Quarantine::handle_lost_disk(NodeId id) {
+  if (is_confirmed_ || !has_started_empty_) return;
+  refresh_state();
   const auto listed = records_.provisioned_pumps.find(id);
-  const bool is_borrowed =
-      listed != records_.provisioned_pumps.end() && listed->second != context_.identity.get_id();
-  if (!control->page->has_earlier_session || (!has_several_controllers_ && !is_borrowed)) {
-    is_awaiting_first_contact_ = is_active_;
-    publish_confirmation();
-    return;
+  if (excluded_id_ == kNoNode && listed != records_.provisioned_pumps.end() &&
+      listed->second != context_.identity.get_id()) {
+    excluded_id_ = id;
+    witness_ids_.erase(id);
+    electorate_.erase(id);
   }
-  is_awaiting_first_contact_ = false;
-  is_active_ = true;
-  claimant_id_ = id;
-  digest_.reset();
+  // Without a site list, `id` may be the farm's only controller.
+  if (electorate_.empty() && excluded_id_ == kNoNode) return;
+  is_active_ = has_lost_disk_ = true;
+  poll_at_ = {};
   publish_confirmation();
 }
 
-bool Quarantine::needs_witness(NodeId id) const {
-  // A controller that is moved away makes one handshake per boot of the pump, for a
-  // SecondarySession.
-  return is_active_ || (is_blocking_listed_ids() && !records_.revoked_ids.contains(id) &&
-                        (is_asking_controllers() || moved_ids_.contains(id)));
+void Quarantine::add_witness(NodeId id) {
+  if (is_confirmed_ || id == excluded_id_ || records_.revoked_ids.contains(id)) return;
+  refresh_state();
+  witness_ids_.insert(id);
+  evaluate_witnesses();
 }
 
-bool Quarantine::is_asking_controllers() const {
-  return is_blocking_listed_ids() && context_.clock.get_time() >= started_at_ + kNeighborTimeout;
+bool Quarantine::try_reserve_challenge(NodeId id) {
+  refresh_state();
+  return !witness_ids_.contains(id) && !records_.revoked_ids.contains(id) &&
+         challenges_.try_consume_token(context_.clock.get_time());
+}
+
+void Quarantine::hold_segment(NodeId origin, ByteView segment) {
+  if (held_segments_.size() == kMaxHeldSegmentCount) held_segments_.pop_front();
+  held_segments_.push_back({origin, Segment(segment), context_.clock.get_time()});
+}
+
+std::list<Quarantine::HeldSegment> Quarantine::take_held_segments() {
+  if (is_active_ || held_segments_.empty()) return {};
+  const Instant earliest = context_.clock.get_time() - kMaxHoldTime;
+  std::erase_if(held_segments_,
+                [&](const HeldSegment& held) { return held.received_at < earliest; });
+  return std::exchange(held_segments_, {});
+}
+
+Instant Quarantine::get_deadline() const {
+  if (!is_active_ && !held_segments_.empty()) return Instant{};
+  return is_confirmed_ ? kNever : poll_at_;
+}
+
+void Quarantine::run_timers() {
+  const Instant now = context_.clock.get_time();
+  if (is_confirmed_ || now < poll_at_) return;
+  poll_at_ = now + (is_active_ ? kReachabilityPollInterval : kInactivePollInterval);
+  refresh_state();
+  poll_neighbors();
+  evaluate_witnesses();
+  if (!is_confirmed_ && summaries_ != nullptr) summaries_->probe_unconfirmed_pumps();
+  if (is_active_ && now >= solicit_at_) solicit_controllers(now);
+}
+
+void Quarantine::refresh_state() {
+  const StateDigest& digest = context_.revocations.get_state().digest;
+  const bool is_missing_orders = context_.revocations.is_missing_orders();
+  if (digest_ == digest && is_missing_orders_ == is_missing_orders) return;
+  digest_ = digest;
+  is_missing_orders_ = is_missing_orders;
+  is_outdated_ = lacks_known_revocation();
+  witness_ids_.clear();
+  select_electorate();
+  solicited_id_ = kNoNode;
+  solicitation_round_count_ = 0;
+  solicit_at_ = started_at_ + kFirstSolicitationDelay;
+}
+
+void Quarantine::select_electorate() {
+  const RevocationLog& revocations = context_.revocations;
+  const auto is_excluded = [&](NodeId id) {
+    return id == excluded_id_ || revocations.is_revoked(id) || revocations.may_have_lost_id(id) ||
+           records_.revoked_ids.contains(id);
+  };
+  // A pump that has started empty may have heard only thieves since.
+  electorate_ =
+      has_started_empty_ ? std::set<NodeId>{} : list_controllers_(/*includes_moved=*/false);
+  if (has_started_empty_ || is_restored_) {
+    for (const auto& [id, pump_id] : records_.provisioned_pumps) {
+      if (revocations.resolve_pump(id, pump_id) == context_.identity.get_id())
+        electorate_.insert(id);
+    }
+  }
+  std::erase_if(electorate_, is_excluded);
+  is_electorate_moved_ = electorate_.empty() && !has_started_empty_ && !is_restored_;
+  if (!is_electorate_moved_) return;
+  electorate_ = list_controllers_(/*includes_moved=*/true);
+  std::erase_if(electorate_, is_excluded);
+}
+
+bool Quarantine::lacks_known_revocation() const {
+  const RevocationLog& revocations = context_.revocations;
+  return revocations.get_state().revoked_count < context_.identity.revoked_count_at_issue ||
+         !std::ranges::all_of(records_.revoked_ids,
+                              [&](NodeId id) { return revocations.is_revoked(id); });
 }
 
 /// The digest may be a replay, but the acknowledgement is not. A pump with the missing order would
@@ -88,94 +174,68 @@ bool Quarantine::has_pump_witness() const {
          });
 }
 
-void Quarantine::add_witness(NodeId id) {
-  if (!is_active_) return unblock_payloads();  // One unlisted witness unblocks the listed devices.
-  refresh_state();
-  witness_ids_.insert(id);
-  awaited_ids_.erase(id);
-  evaluate_witnesses();
+std::size_t Quarantine::count_votes() const {
+  if (electorate_.empty() || (!is_restored_ && get_required_count() == kWitnessQuorum))
+    return witness_ids_.size();
+  return std::ranges::count_if(witness_ids_,
+                               [this](NodeId id) { return electorate_.contains(id); });
 }
 
-void Quarantine::run_timers() {
-  const Instant now = context_.clock.get_time();
-  if (now < get_deadline()) return;
-  poll_at_ = now + kReachabilityPollInterval;
-  refresh_state();
-  if (!is_active_) {
-    if (!is_outdated_ || !context_.network.poll_witnesses(listed_ids_).empty() ||
-        has_pump_witness())
-      unblock_payloads();
-    if (is_blocking_listed_ids() && summaries_ != nullptr) summaries_->probe_unconfirmed_pumps();
-    if (is_asking_controllers() && now >= solicit_at_) solicit_next_controller(now);
-    return;
-  }
-  for (const NodeId id : context_.network.poll_witnesses({})) add_witness(id);
-  evaluate_witnesses();
-  if (is_active_ && claimant_id_ != kNoNode && summaries_ != nullptr)
-    summaries_->probe_unconfirmed_pumps();
-  if (is_active_ && !is_outdated_ && now >= solicit_at_) solicit_next_controller(now);
+std::size_t Quarantine::get_required_count() const {
+  if (electorate_.empty()) return is_active_ ? 1 : kWitnessQuorum;
+  return std::min(kWitnessQuorum, electorate_.size() / 2 + 1);
 }
 
-void Quarantine::refresh_state() {
-  const RevocationLog& revocations = context_.revocations;
-  if (std::exchange(digest_, revocations.get_state().digest) == revocations.get_state().digest)
-    return;
-  is_outdated_ = lacks_known_revocation();
-  witness_ids_.clear();
-  awaited_ids_ = list_controllers_(/*includes_moved=*/false);
-  moved_ids_.clear();
-  // One witness is enough here, whereas a restored pump would have to wait for each of them.
-  if (!is_active_) {
-    for (const NodeId id : list_controllers_(/*includes_moved=*/true)) {
-      if (awaited_ids_.insert(id).second) moved_ids_.insert(id);
-    }
-  }
-  for (const auto& [id, pump_id] : records_.provisioned_pumps) {
-    if (revocations.resolve_pump(id, pump_id) == context_.identity.get_id())
-      awaited_ids_.insert(id);
-  }
-  std::erase_if(awaited_ids_, [&](NodeId id) {
-    return revocations.is_revoked(id) || records_.revoked_ids.contains(id);
-  });
-  solicitation_round_count_ = 0;
-  solicit_at_ = {};
+bool Quarantine::has_restore_quorum() const {
+  const std::size_t silent_count = electorate_.empty() ? 0 : electorate_.size() - count_votes();
+  const bool has_majority = witness_ids_.size() > silent_count &&
+                            context_.clock.get_time() >= started_at_ + kMajorityDelay;
+  return witness_ids_.size() >= kReplicaCount && (silent_count == 0 || has_majority);
 }
 
-bool Quarantine::lacks_known_revocation() const {
-  const RevocationLog& revocations = context_.revocations;
-  return revocations.get_state().revoked_count < context_.identity.revoked_count_at_issue ||
-         !std::ranges::all_of(records_.revoked_ids,
-                              [&](NodeId id) { return revocations.is_revoked(id); });
+void Quarantine::poll_neighbors() {
+  std::set<NodeId> ignored_ids = records_.revoked_ids;
+  ignored_ids.insert(witness_ids_.begin(), witness_ids_.end());
+  ignored_ids.insert(excluded_id_);
+  Replicas witnesses;
+  do {
+    witnesses =
+        context_.network.poll_witnesses(std::vector(ignored_ids.begin(), ignored_ids.end()));
+    witness_ids_.insert(witnesses.begin(), witnesses.end());
+    ignored_ids.insert(witnesses.begin(), witnesses.end());
+  } while (witnesses.full());
 }
 
 void Quarantine::evaluate_witnesses() {
-  const bool has_majority = witness_ids_.size() > awaited_ids_.size() &&
-                            context_.clock.get_time() >= started_at_ + kMajorityDelay;
-  const bool has_quorum =
-      witness_ids_.size() >= kReplicaCount && (awaited_ids_.empty() || has_majority);
-  const bool has_other_witness = witness_ids_.size() > witness_ids_.count(claimant_id_);
-  const bool is_confirmed =
-      is_restored_ ? has_quorum
-                   : claimant_id_ == kNoNode || has_other_witness || has_pump_witness();
-  if (!is_outdated_ && !context_.revocations.has_lost_orders() && is_confirmed) unblock_payloads();
+  // A pump with its own disk most likely lacks a listed order because nobody has submitted it.
+  const bool awaits_order = context_.revocations.has_lost_orders() ||
+                            (is_outdated_ && (is_restored_ || has_started_empty_));
+  // The pump may be part of a new farm, in which most controllers are not installed yet.
+  if (has_started_empty_ && !has_lost_disk_ && !awaits_order) is_active_ = false;
+  const bool has_quorum = count_votes() >= get_required_count() ||
+                          witness_ids_.size() >= kWitnessQuorum || has_pump_witness();
+  if (awaits_order || !has_quorum || (is_restored_ && !has_restore_quorum()))
+    return publish_confirmation();
+  end_quarantine();
 }
 
 /// A controller with nothing to send would otherwise stay silent for minutes.
-void Quarantine::solicit_next_controller(Instant now) {
-  const auto next = awaited_ids_.upper_bound(solicited_id_);
-  if (next == awaited_ids_.end()) {
-    solicited_id_ = kNoNode;
-    solicit_at_ = now + compute_backoff(kSolicitationInterval, solicitation_round_count_++,
-                                        kMaxSolicitationPause);
-    return;
-  }
+void Quarantine::solicit_controllers(Instant now) {
   const SegmentType type =
-      moved_ids_.contains(*next) ? SegmentType::kInventoryRequest : SegmentType::kSolicitation;
-  if (context_.network.send_segment(*next, Bytes<1>{to_underlying(type)},
-                                    SegmentPriority::kExpedited)) {
+      is_electorate_moved_ ? SegmentType::kInventoryRequest : SegmentType::kSolicitation;
+  std::size_t count = get_required_count() - std::min(count_votes(), get_required_count() - 1);
+  for (auto next = electorate_.upper_bound(solicited_id_); next != electorate_.end(); ++next) {
+    if (witness_ids_.contains(*next)) continue;
+    if (count-- == 0 || !context_.network.send_segment(*next, Bytes<1>{to_underlying(type)},
+                                                       SegmentPriority::kExpedited)) {
+      return;
+    }
     solicited_id_ = *next;
-    solicit_at_ = now + kSolicitationInterval / 2;
+    solicit_at_ = now + kSolicitationInterval;
   }
+  solicited_id_ = kNoNode;
+  solicit_at_ = now + compute_backoff(2 * kSolicitationInterval, solicitation_round_count_++,
+                                      kMaxSolicitationPause);
 }
 
 }  // namespace fieldmesh

@@ -1,14 +1,18 @@
-// Keeps a pump whose revocation state may be outdated from exchanging payloads.
+// Keeps a pump from storing readings, or sending anything but closes, until other nodes have shown
+// its revocation state (docs/lockout.md).
 //
-// A revoked node is as convincing as an honest one to a pump that lacks its revocation. So the pump
-// compares its state with what it knows from outside its stores, and after a restore it needs more
-// witnesses than a thief is likely to hold: a majority of its controllers.
+// No start can tell whether the disk was rolled back, and to a pump that lacks a revocation the
+// thief is as convincing as an honest node. So the pump needs more witnesses than a thief is likely
+// to hold. A witness has authenticated the pump's current state under a key of this boot.
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <set>
 
+#include "core/base/rate_limiter.h"
+#include "core/transport/segment.h"
 #include "core/transport/transport_context.h"
 
 namespace fieldmesh {
@@ -22,86 +26,112 @@ struct FarmRecords {
   std::map<NodeId, NodeId> provisioned_pumps;
 };
 
+struct QuarantineStatus {
+  bool is_active = false;
+  /// Also true for an inactive quarantine, if the pump has started empty and has too few witnesses.
+  bool is_unconfirmed = false;
+  /// Zero unless `is_unconfirmed`.
+  std::size_t witness_count = 0;
+  std::size_t required_witness_count = 0;
+};
+
 class Quarantine {
  public:
-  /// A majority suffices only this long after the start, so that the others can still object.
+  /// This many controllers confirm the state, however many the pump has.
+  static constexpr std::size_t kWitnessQuorum = 8;
+  /// After a known restore, a majority suffices only this long after the start, so that the other
+  /// controllers can still object.
   static constexpr Duration kMajorityDelay = 30s;
-
-  /// A pump that blocks listed devices asks its controllers only if no neighbour answers this soon.
-  static constexpr Duration kNeighborTimeout = 10s;
+  /// A segment that has waited longer would give a wrong time of contact, so it counts as lost.
+  static constexpr Duration kMaxHoldTime = 2s;
 
   /// Returns the controllers that the pump's store knows, with or without those moved away.
   using ControllerLister = std::function<std::set<NodeId>(bool includes_moved)>;
 
+  struct HeldSegment {
+    NodeId origin{};
+    Segment segment;
+    Instant received_at{};
+  };
+
+  /// The state counts as confirmed until start_quarantine().
   Quarantine(const TransportContext& context, ControllerLister list_controllers)
       : context_(context), list_controllers_(std::move(list_controllers)) {}
 
-  /// Lets the other pumps of `summaries` unblock the listed devices.
+  /// Lets the other pumps of `summaries` be witnesses.
   void set_summary_exchange(SummaryExchange& summaries) { summaries_ = &summaries; }
-  /// The host calls it before the node's first call. `is_restored` is true for a copied store.
+  /// Discards all witnesses. `is_restored` is true if the store is known to be a copy.
   void start_quarantine(bool is_restored, FarmRecords records = {});
-  /// On the operator's word.
-  void end_quarantine() {
-    is_awaiting_first_contact_ = false;
-    unblock_payloads();
-  }
+  /// Confirms the state, also on the operator's word.
+  void end_quarantine();
 
   bool is_active() const { return is_active_; }
-  /// The pump serves no device that the site list has revoked, until a node that the list has
-  /// not revoked shows the same state. That order was then never submitted, or was withdrawn.
-  bool blocks_payloads(NodeId id) const { return is_active_ || records_.revoked_ids.contains(id); }
+  bool is_confirmed() const { return is_confirmed_; }
+  QuarantineStatus get_status() const;
 
-  /// True if the store knows no controller.
-  bool is_awaiting_first_contact() const { return is_awaiting_first_contact_; }
-  /// `payload` answers a handshake, and is not processed yet. If it shows that `id` has had a
-  /// session with this pump, the disk was lost. If the site list shows that `id` is borrowed or one
-  /// of several, the pump then waits for another witness.
-  void handle_first_contact(NodeId id, ByteView payload);
-
-  /// True if the pump must make `id` start a handshake, and report its answer to add_witness().
-  bool needs_witness(NodeId id) const;
-  /// `id` has authenticated the pump's current state under a key of this boot.
+  /// The store has no record of `id`, which claims an earlier session with this pump. If the pump
+  /// has started empty, it has lost its disk and is not part of a new farm.
+  void handle_lost_disk(NodeId id);
+  /// `id` has answered a handshake of this boot under the current state.
   void add_witness(NodeId id);
+  /// Returns true if the caller must make `id` start a handshake.
+  [[nodiscard]] bool try_reserve_challenge(NodeId id);
+
+  /// Spares the sender a retransmission if the quarantine ends within kMaxHoldTime.
+  void hold_segment(NodeId origin, ByteView segment);
+  /// Returns the held segments, oldest first, once the quarantine has ended.
+  std::list<HeldSegment> take_held_segments();
+
   void run_timers();
-  Instant get_deadline() const {
-    return is_active_ || !records_.revoked_ids.empty() ? poll_at_ : kNever;
-  }
+  Instant get_deadline() const;
 
  private:
-  void unblock_payloads();
+  /// A challenge costs a handshake. On a large farm the first few end the quarantine.
+  static constexpr RateLimit kChallengeRate{2 * kWitnessQuorum, 25ms};
+
   /// Tells the network whether this pump may be the witness of another.
   void publish_confirmation();
   /// Starts the count again if the revocation state has changed.
   void refresh_state();
+  /// Sets `electorate_` and `is_electorate_moved_`.
+  void select_electorate();
   bool lacks_known_revocation() const;
-  bool is_blocking_listed_ids() const { return !listed_ids_.empty() && is_outdated_; }
-  bool is_asking_controllers() const;
   bool has_pump_witness() const;
+  /// The witnesses that count towards get_required_count().
+  std::size_t count_votes() const;
+  std::size_t get_required_count() const;
+  bool has_restore_quorum() const;
+  void poll_neighbors();
   void evaluate_witnesses();
-  void solicit_next_controller(Instant now);
+  void solicit_controllers(Instant now);
 
   const TransportContext& context_;
   ControllerLister list_controllers_;
   SummaryExchange* summaries_ = nullptr;
   FarmRecords records_;
-  std::vector<NodeId>
-      listed_ids_;  // records_.revoked_ids, as Network::poll_witnesses() takes them.
   bool is_active_ = false;
+  bool is_confirmed_ = true;
   bool is_restored_ = false;
-  bool is_awaiting_first_contact_ = false;
-  bool has_several_controllers_ = false;
-  /// The controller that has shown the loss of the disk. It may be a thief, so it is no witness.
-  NodeId claimant_id_{};
+  bool has_started_empty_ = false;
+  /// It has started empty, and a controller has shown that the farm is not new.
+  bool has_lost_disk_ = false;
+  /// A borrowed controller that has shown the loss of the disk. Its own pump can confirm instead.
+  NodeId excluded_id_{};
   Instant started_at_{};
   Instant poll_at_{};
+  RateLimiter<kChallengeRate> challenges_;
+  std::list<HeldSegment> held_segments_;
 
-  // For the state with `digest_`.
+  // For the state that these two describe.
   std::optional<StateDigest> digest_;
+  bool is_missing_orders_ = false;
+  /// The state lacks a revocation that the identity or the site list shows.
   bool is_outdated_ = false;
   std::set<NodeId> witness_ids_;
-  /// The pump's unrevoked controllers that are not witnesses yet.
-  std::set<NodeId> awaited_ids_;
-  std::set<NodeId> moved_ids_;  // Those that belong to another pump now.
+  /// The controllers of which a majority confirms the state.
+  std::set<NodeId> electorate_;
+  /// The electorate consists of controllers that belong to other pumps now.
+  bool is_electorate_moved_ = false;
   NodeId solicited_id_{};
   unsigned solicitation_round_count_ = 0;
   Instant solicit_at_{};

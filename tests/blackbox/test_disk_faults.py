@@ -203,7 +203,7 @@ def test_pump_restarts_and_commands_on_a_full_disk(
     disk.restart_node(stop_signal)
     boots = json.loads((station.directory / "node.json").read_text())["boots"]
     assert boots[-2]["id"] == boot_id
-    assert not local_mesh.get_status(PUMP)["quarantined"]
+    assert not local_mesh.get_status(PUMP)["restored"]
 
 
 def test_pruning_needs_no_free_space(local_mesh, station, disk):

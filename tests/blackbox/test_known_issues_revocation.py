@@ -1,27 +1,8 @@
 """Open issues of revocation. Each test states the behaviour that the system lacks."""
 
-import shutil
 import subprocess
 
 from known_issues import KnownIssueError, mark_known_issue
-from local_mesh import PUMP, RELAY, THIEF
-
-
-@mark_known_issue("nothing that the pump has or hears shows the revocation")
-def test_empty_pump_refuses_a_thief_that_no_record_names(local_mesh, run_on_node):
-    local_mesh.start_nodes(PUMP, RELAY)
-    run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
-    for node_id in (PUMP, RELAY):
-        local_mesh.stop_node(node_id)
-    shutil.rmtree(local_mesh.get_data_directory(PUMP))
-
-    local_mesh.start_nodes(PUMP, THIEF)
-    thief = local_mesh.connect_client(THIEF)
-    try:
-        state = thief.await_message(thief.send_message(b"stolen"))
-    except TimeoutError:
-        return
-    raise KnownIssueError(f"the thief's reading is {state}")
 
 
 def run_disabled_test(program, test_name, issue_message):

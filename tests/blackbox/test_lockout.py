@@ -110,7 +110,7 @@ def test_restored_pump_does_not_serve_a_thief(
         local_mesh.stop_node(PUMP)
         shutil.copytree(station.directory, tmp_path / "backup", ignore=lambda *_: ["node.sock"])
         local_mesh.start_nodes(PUMP)
-        assert not local_mesh.get_status(PUMP)["quarantined"]
+        assert not local_mesh.get_status(PUMP)["restored"]
     else:
         station.run_command("backup", tmp_path / "backup")
     run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")

@@ -25,13 +25,13 @@ def start_pump(mesh, **options):
     return mesh.connect_client(PUMP)
 
 
-def expect_only_honest_readings(mesh, run_on_node, pump):
+def expect_only_honest_readings(mesh, run_on_node, pump, honest_ids=(RELAY,)):
     mesh.start_nodes(THIEF)
     wait_until(lambda: mesh.get_status(THIEF)["routes"])
     pump.send_message(b"command", THIEF)
     run_on_node(THIEF, "send", "stolen", "--wait", "--timeout=6", expected_status=1)
 
-    mesh.start_nodes(RELAY)
+    mesh.start_nodes(*honest_ids)
     run_on_node(RELAY, "send", "honest", "--wait", "--timeout=90")
     assert pump.read_inbox() == [b"honest"]
     assert mesh.connect_client(THIEF).read_inbox() == []
@@ -56,7 +56,7 @@ def test_empty_pump_waits_for_the_revocations_of_its_site_list(
     expect_only_honest_readings(local_mesh, run_on_node, pump)
 
 
-def test_empty_pump_that_a_controller_knows_waits_for_a_second_node(local_mesh, run_on_node):
+def test_empty_pump_that_a_controller_knows_waits_for_a_majority(local_mesh, run_on_node):
     site_list = local_mesh.network / "identities/sites.json"  # It predates the revocation.
     start_pump(local_mesh, sites=site_list)
     local_mesh.start_nodes(THIEF)
@@ -67,7 +67,48 @@ def test_empty_pump_that_a_controller_knows_waits_for_a_second_node(local_mesh, 
     shutil.rmtree(local_mesh.get_data_directory(PUMP))
 
     pump = start_pump(local_mesh, sites=site_list)
-    expect_only_honest_readings(local_mesh, run_on_node, pump)
+    expect_only_honest_readings(local_mesh, run_on_node, pump, (RELAY, LEAF))
+
+
+def test_pump_on_an_image_serves_no_thief_but_closes_its_valve(station, run_on_node):
+    """A pump that was off during the revocation has the files of an image from before it."""
+    mesh = station.mesh
+    mesh.start_nodes(THIEF)
+    for node_id in (RELAY, THIEF):
+        station.deliver_readings(b"before the theft", source=node_id)
+    run_on_node(PUMP, "valve", "open", THIEF, "--duration=1h", "--wait")
+    wait_until(lambda: mesh.get_status(THIEF)["queued_message_count"] == 0)
+    for node_id in (PUMP, RELAY):
+        mesh.stop_node(node_id)
+    pump, thief = start_pump(mesh), mesh.connect_client(THIEF)
+    stored_payloads = pump.read_inbox()
+    thief.send_message(b"stolen")
+    run_on_node(PUMP, "valve", "close", THIEF, "--wait")
+    run_on_node(PUMP, "valve", "open", THIEF, "--duration=1h")
+    station.start_server()
+    wait_until(lambda: "restore_unconfirmed" in station.get_alarms())
+
+    assert "1 of 2; revocations unconfirmed" in run_on_node(PUMP, "status").stdout
+    assert not thief.call_method("valve_state")["open"]
+    assert pump.read_inbox() == stored_payloads
+    run_on_node(PUMP, "confirm-restore")
+    wait_until(lambda: b"stolen" in pump.read_inbox() and thief.call_method("valve_state")["open"])
+    assert "unconfirmed" not in run_on_node(PUMP, "status").stdout
+
+
+def test_empty_pump_without_a_site_list_serves_but_confirms_nothing(local_mesh, run_on_node):
+    """It has the files and frames of a new farm with one controller."""
+    local_mesh.start_nodes(PUMP, RELAY)
+    run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
+    for node_id in (PUMP, RELAY):
+        local_mesh.stop_node(node_id)
+    shutil.rmtree(local_mesh.get_data_directory(PUMP))
+    local_mesh.start_nodes(PUMP, THIEF)
+    run_on_node(THIEF, "send", "stolen", "--wait")
+    assert "revocations unconfirmed" in run_on_node(PUMP, "status").stdout
+
+    local_mesh.start_nodes(RELAY)
+    wait_until(lambda: local_mesh.get_status(PUMP)["revoked_count"] == 1)
 
 
 def test_new_pump_waits_for_the_revocations_before_its_issue(
@@ -98,7 +139,6 @@ def test_pump_that_seems_current_refuses_a_listed_id_while_it_hears_no_other(
     shutil.copy(later_export / "sites.json", local_mesh.get_data_directory(PUMP))
     pump = start_pump(local_mesh)
 
-    assert not local_mesh.get_status(PUMP)["quarantined"]
     local_mesh.start_nodes(THIEF)
     wait_until(lambda: local_mesh.get_status(THIEF)["routes"])
     run_on_node(THIEF, "send", "listed", "--wait", "--timeout=6", expected_status=1)

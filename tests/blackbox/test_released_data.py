@@ -88,7 +88,7 @@ def record_recent_contact(directory):
 
 def test_only_a_directory_without_an_anchor_counts_as_a_copy(release, mesh):
     mesh.start_nodes(PUMP)
-    assert mesh.get_status(PUMP)["quarantined"] == (release == "ea10695")
+    assert mesh.get_status(PUMP)["restored"] == (release == "ea10695")
 
 
 def test_queued_messages_arrive_once_and_in_order(release, mesh):
@@ -96,7 +96,7 @@ def test_queued_messages_arrive_once_and_in_order(release, mesh):
         record_recent_contact(mesh.get_data_directory(PUMP))
     mesh.start_nodes(PUMP, RELAY)
     pump, controller = mesh.connect_client(PUMP), mesh.connect_client(RELAY)
-    assert not mesh.get_status(PUMP)["quarantined"]
+    assert not mesh.get_status(PUMP)["restored"]
     assert controller.await_message(controller.send_message(b"new")) == "acknowledged"
     assert pump.await_message(pump.send_message(b"new", RELAY), RELAY) == "acknowledged"
 

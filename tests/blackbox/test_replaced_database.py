@@ -196,12 +196,12 @@ def test_older_stores_beside_the_own_manifest_are_a_restore(station, tmp_path, r
         shutil.copy(tmp_path / "backup" / name, station.directory)
     station.mesh.start_nodes(PUMP)
     for is_confirmed in (False, True):
-        assert station.mesh.get_status(PUMP)["quarantined"]
+        assert is_restore_recognised(station)
         if is_confirmed:
             call_pump(station, "confirm_restore")
         station.mesh.stop_node(PUMP)
         station.mesh.start_nodes(PUMP)
-    assert not station.mesh.get_status(PUMP)["quarantined"]
+    assert not is_restore_recognised(station)
 
 
 def test_unconfirmed_restore_closes_valves_once_for_each_copy(local_mesh, station, tmp_path):
@@ -225,12 +225,12 @@ def test_unconfirmed_restore_closes_valves_once_for_each_copy(local_mesh, statio
     for stop_signal in (signal.SIGKILL, signal.SIGTERM):
         local_mesh.stop_node(PUMP, stop_signal)
         local_mesh.start_nodes(PUMP)
-        assert local_mesh.get_status(PUMP)["quarantined"]
+        assert is_restore_recognised(station)
         assert list_commands() == commands
 
     shutil.copytree(station.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock"))
     restore_directory(tmp_path / "copy")
-    assert local_mesh.get_status(PUMP)["quarantined"]
+    assert is_restore_recognised(station)
     assert list_commands()[0]["message_id"] != commands[0]["message_id"]
 
 

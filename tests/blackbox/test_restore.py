@@ -7,7 +7,6 @@ import subprocess
 import time
 
 import pytest
-from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import PUMP, RELAY, THIEF, wait_until
 
 SOCKET_PATTERN = shutil.ignore_patterns("node.sock")
@@ -24,11 +23,9 @@ def restore_changed_files(copy, directory):
             shutil.copyfile(path, target)
 
 
-@pytest.mark.parametrize("later_event", [
-    "restart", "revocation", "stop",
-    pytest.param("kill", marks=mark_known_issue("rsync skips the unchanged anchor")),
-])
-def test_restore_in_place_is_detected(local_mesh, station, run_on_node, tmp_path, later_event):
+@pytest.mark.parametrize("later_event", ["restart", "revocation", "stop", "kill"])
+def test_restore_in_place_is_quarantined(local_mesh, station, run_on_node, tmp_path, later_event):
+    """After a kill, the files are those of an image, which only looks like a restart."""
     station.deliver_readings(b"first")
     local_mesh.nodes[PUMP].send_signal(signal.SIGSTOP)
     shutil.copytree(station.directory, tmp_path / "copy", ignore=SOCKET_PATTERN)
@@ -36,15 +33,15 @@ def test_restore_in_place_is_detected(local_mesh, station, run_on_node, tmp_path
     if later_event == "restart":
         local_mesh.stop_node(PUMP)
         local_mesh.start_nodes(PUMP)
-        assert not local_mesh.get_status(PUMP)["quarantined"]
+        assert not local_mesh.get_status(PUMP)["restored"]
     elif later_event == "revocation":
         run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
     local_mesh.stop_node(PUMP, signal.SIGTERM if later_event == "stop" else signal.SIGKILL)
     local_mesh.stop_node(RELAY)
     restore_changed_files(tmp_path / "copy", station.directory)
     local_mesh.start_nodes(PUMP)
-    if not local_mesh.get_status(PUMP)["quarantined"]:
-        raise KnownIssueError("the restored pump is not quarantined")
+    status = local_mesh.get_status(PUMP)
+    assert status["quarantined"] and (status["restored"] or later_event == "kill")
 
 
 @pytest.mark.parametrize(
@@ -57,7 +54,7 @@ def test_change_of_permissions_is_no_restore(local_mesh, station, stop_signal, m
     time.sleep(0.02)  # File times have the resolution of the kernel's tick.
     subprocess.run(["chmod", "-R", mode, station.directory], check=True)
     local_mesh.start_nodes(PUMP)
-    assert not local_mesh.get_status(PUMP)["quarantined"]
+    assert not local_mesh.get_status(PUMP)["restored"]
 
 
 def test_copy_of_a_stopped_pump_is_detected_despite_other_permissions(local_mesh, station):
@@ -68,7 +65,7 @@ def test_copy_of_a_stopped_pump_is_detected_despite_other_permissions(local_mesh
     shutil.copytree(original, station.directory, ignore=SOCKET_PATTERN)
     subprocess.run(["chmod", "-R", "g+w", station.directory], check=True)
     local_mesh.start_nodes(PUMP)
-    assert local_mesh.get_status(PUMP)["quarantined"]
+    assert local_mesh.get_status(PUMP)["restored"]
 
 
 def test_backup_has_the_orders_but_no_key_and_no_current_site_list(
@@ -89,7 +86,7 @@ def test_backup_has_the_orders_but_no_key_and_no_current_site_list(
     shutil.rmtree(station.directory)
     shutil.copytree(backup, station.directory)
     local_mesh.start_nodes(PUMP)
-    assert local_mesh.get_status(PUMP)["quarantined"]
+    assert local_mesh.get_status(PUMP)["restored"]
     assert local_mesh.connect_client(PUMP).call_method("revocations")["revoked"] == [THIEF]
 
 

@@ -144,6 +144,7 @@ def test_late_refill_after_a_restart_keeps_the_cursors(local_mesh, station, tmp_
     station.deliver_readings(b"after the restore")
     local_mesh.stop_node(PUMP)
     local_mesh.start_nodes(PUMP)
+    local_mesh.connect_client(PUMP).call_method("confirm_restore")
     station.deliver_readings(b"after the restart")
     station.start_server()
     readings = read_pages(station, 0)
@@ -330,6 +331,7 @@ def test_restart_before_the_first_refill_skips_nothing(local_mesh, station, tmp_
         shutil.rmtree(station.directory)
     local_mesh.start_nodes(PUMP, THIEF)
     for payload in (b"new 1", b"new 2"):
+        local_mesh.connect_client(PUMP).call_method("confirm_restore")
         station.deliver_readings(payload, source=THIEF)
         restart_pump()
     local_mesh.start_nodes(RELAY)

@@ -37,16 +37,14 @@ void KeyManager::load_key() {
   revocations_.await_ids(key_store_.load_checksum(),
                          stored ? stored->state_digest == state.digest : state.epoch == Epoch{0});
   if (revocations_.has_lost_orders()) return;
-  // A pump's orders may come from a backup, which has no key, so it may never have had epoch 0.
-  const bool is_key_unknown = environment_.identity.is_pump() && !stored && state.epoch != Epoch{0};
-  // The provisioned key is not in the store.
+  // The provisioned key is not in the store, but it is the last one that the node had.
   if (state.epoch == Epoch{0} || !stored) {
     stored = StoredKey{Epoch{0}, revocations_.compute_empty_digest(),
                        environment_.identity.initial_epoch_key};
   }
   const EpochKey key =
       bind_key(environment_.crypto, stored->epoch, stored->state_digest, stored->key);
-  if (!is_key_unknown) environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
+  environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
   if (stored->state_digest == state.digest) {
     links_.keys.current.push_back(key);
     // After a later order, only the summary shows that the orders of this state are intact.

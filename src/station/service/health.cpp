@@ -56,6 +56,8 @@ Message check_orders(const Health& health) {
 
 Message check_quarantine(const Health& health) {
   if (!health.node || !health.node->is_quarantined) return std::nullopt;
+  if (!health.node->is_restored && health.node->uptime_s < client::kQuarantineAlarmDelay.count())
+    return std::nullopt;
   return std::string(client::kQuarantineNotice);
 }
 

@@ -1,4 +1,4 @@
-// A pump that starts from a backup.
+// A pump that starts from its own disk, an image, a backup or an empty disk.
 #include <gtest/gtest.h>
 
 #include "mesh/node_device.h"
@@ -22,7 +22,6 @@ class QuarantineTest : public testing::Test {
   void exchange_payloads_with_relay() {
     ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("reading")));
     ASSERT_TRUE(pump.get_node().send_message(relay.id, to_bytes("command")));
-    ASSERT_TRUE(pump.get_pump().stage_valve_command(relay.id, kCloseCommand));
     mesh.run_for(120s);
   }
 
@@ -76,7 +75,7 @@ TEST_F(QuarantineTest, ListedRelayIsServedAlthoughTheControllerBehindItKeepsItsS
   pump.restart_node();
   pump.get_pump().get_quarantine().start_quarantine(false, {.revoked_ids = {relay.id}});
   ASSERT_TRUE(pump.get_node().send_message(relay.id, to_bytes("command")));
-  mesh.run_for(Quarantine::kNeighborTimeout + 20s);
+  mesh.run_for(30s);
   EXPECT_TRUE(relay.get_node().read_inbox({}));
 }
 
@@ -230,7 +229,7 @@ TEST_F(QuarantineTest, UnlistedNeighborCountsAfterTwoListedOnes) {
   EXPECT_TRUE(relay.get_node().read_inbox({}));
 }
 
-TEST_F(QuarantineTest, PumpThatHasLentAllItsControllersDoesNotWaitAfterARestart) {
+TEST_F(QuarantineTest, PumpThatHasLentAllItsControllersCountsThem) {
   ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("reading")));
   mesh.run_for(30s);
   const auto order = mesh.authority.sign_assignments({{pump.id, NodeId{7}}});
@@ -238,6 +237,8 @@ TEST_F(QuarantineTest, PumpThatHasLentAllItsControllersDoesNotWaitAfterARestart)
   mesh.run_for(30s);
   pump.restart_node();
   pump.get_pump().get_quarantine().start_quarantine(false, {.revoked_ids = {NodeId{9}}});
+  EXPECT_TRUE(pump.get_pump().get_quarantine().is_active());
+  mesh.run_for(30s);
   EXPECT_FALSE(pump.get_pump().get_quarantine().is_active());
 }
 
