@@ -44,6 +44,9 @@ an earlier run has caught up with that controller and an hour has passed. No inv
 
 At first `refill_in_progress` was to include the controllers that have not reported. One dead controller would then have kept a countdown at zero for a week, so `disk_lost` names them instead.
 
+The first notice said "Lost: none" once a controller with an emptied disk had reported, although its acknowledged readings were gone. An independent test found it. A report proves only what that log holds,
+so the notice now says "known to be lost", and keeps a controller as unknown if its log continues nothing that the pump knows.
+
 ## Queries by time
 
 Each query by time computed its cursor bounds from every minute of its range, because the clock may have stepped. An export of a year did that for each 1,000 rows:

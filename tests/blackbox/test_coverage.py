@@ -136,7 +136,7 @@ def test_empty_pump_reports_what_is_recovered_awaited_and_lost(local_mesh, stati
     )
     assert get_diagnostics(station, RELAY)["refill_count"] == counts[1]
     assert f"{counts[1]} messages remain" in alarms["refill_in_progress"]
-    assert f'Lost: {counts[2]} messages of 1 controller(s) ({RELAY} "Long Acre")' in (
+    assert f'lost: {counts[2]} messages of 1 controller(s) ({RELAY} "Long Acre")' in (
         alarms["disk_lost"]
     )
     assert not get_site_recovery(station, THIEF)["has_reported"]
@@ -168,6 +168,7 @@ def test_restored_pump_reports_its_backup_and_the_refill(local_mesh, station, tm
     recovery = station.get_json("recovery")["recovery"]
     assert recovery["last_kept_us"] == station.get_json("readings")["readings"][0]["received_us"]
     assert [recovery[f"{name}_count"] for name in ("recovered", "awaited", "lost")] == [2, 0, 0]
+    assert get_site_recovery(station, RELAY)["unknown"] is None
     assert list_states(station, RELAY)[1:-1] == [("complete", 4)]
     assert list_reading_alarms(station) == {"disk_lost"}
 
@@ -189,6 +190,9 @@ def test_readings_that_both_disks_have_lost_are_outside_coverage(local_mesh, sta
         "complete", "unverified", "complete"
     ]
     assert unverified["from_us"] < lost_at_us < unverified["to_us"]
+    bounds = {name: unverified[name] for name in ("from_us", "to_us")}
+    assert get_site_recovery(station, RELAY)["unknown"] == bounds
+    assert f"whose log is new or empty ({RELAY})" in station.get_alarms()["disk_lost"]
     assert list_reading_alarms(station) == {"disk_lost"}, "no loss is proven, or long"
 
     # The same interval raises the alarm if it is longer than a restart can take.

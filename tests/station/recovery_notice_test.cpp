@@ -85,7 +85,7 @@ TEST_F(RecoveryNoticeTest, NamesSitesAndPeriodsAndLastsAcrossRestarts) {
                               "from 2024-10-04T00:00:10Z until 2024-10-04T00:00:13Z. "
                               "Awaited: 6 messages of 1 controller(s) (7 \"Ford\") "
                               "from 2024-10-04T00:00:14Z until 2024-10-04T00:00:19Z. "
-                              "Lost: 10 messages of 1 controller(s) (7 \"Ford\") "
+                              "Known to be lost: 10 messages of 1 controller(s) (7 \"Ford\") "
                               "until 2024-10-04T00:00:10Z. "),
                     HasSubstr("1 controller(s) that have not reported (8 \"Weir\")"),
                     HasSubstr("all earlier commands is gone"), HasSubstr("keep the pump running")));
@@ -116,6 +116,37 @@ TEST_F(RecoveryNoticeTest, RevokedControllerIsUnknownOnlyIfItWasActiveAtTheBacku
   table.entries[NodeId{9}] = {ControllerState::kRevoked, kStartTime - 24h};
   recovery.add_unreported_controllers(table);
   EXPECT_THAT(recovery.sites, testing::ElementsAre(testing::Key(NodeId{8})));
+}
+
+TEST_F(RecoveryNoticeTest, ControllerWithANewLogStaysUnknown) {
+  commit_inventory();
+  ReadingRange new_log = make_reading_range(kStored, 0, 1);
+  new_log.source = NodeId{8};
+  new_log.first_sent_at = new_log.last_sent_at = to_pump_time(clock.time.time_since_epoch());
+  commit_batch({.ranges = {new_log}});
+  ControllerTable table;
+  for (const std::uint32_t id : {7, 8, 9})
+    table.entries[NodeId{id}] = {.last_seen_at = clock.time, .has_inventory = true};
+
+  Recovery recovery = load_notice();
+  EXPECT_THAT(describe_recovery(recovery, sites),
+              HasSubstr("whose log is new or empty (8 \"Weir\") until 2024-10-04T01:00:00Z"));
+  recovery.add_unreported_controllers(table);
+  EXPECT_THAT(describe_recovery(recovery, sites), HasSubstr("new or empty (8 \"Weir\", 9);"));
+}
+
+TEST_F(RecoveryNoticeTest, LogThatWasReplacedAfterTheBackupLeavesAnUnknownPeriod) {
+  const ReadingRange kept = make_reading_range(kStored, 0, 100);
+  commit_message(99, {kept});
+  restart_after(1h);
+  ReadingRange new_log = make_reading_range(kPending, 0, 5, StreamId{1U << 12U});
+  new_log.first_sent_at = new_log.last_sent_at =
+      to_pump_time(kStartTime.time_since_epoch() + 90min);
+  commit_batch({.refilling_ids = {kSource}, .ranges = {new_log}});
+  const std::optional<MessagePeriod> unknown = load_notice().sites.at(kSource).unknown;
+  ASSERT_TRUE(unknown);
+  EXPECT_EQ(unknown->from, to_wall_time(kept.last_sent_at));
+  EXPECT_EQ(unknown->to, kStartTime + 90min);
 }
 
 TEST_F(RecoveryNoticeTest, LaterRollbackReplacesIt) {

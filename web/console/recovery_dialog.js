@@ -20,12 +20,19 @@ function describePeriod(period) {
   return `${formatCount(period.message_count, "message")} ${formatPeriod(period)}`;
 }
 
+/** @param {{ from_us: number | null, to_us: number | null }} period */
+function describeUnknownPeriod(period) {
+  const readings = `readings ${formatPeriod(period)}`.trim();
+  return `Its log is new or empty, so earlier ${readings} are unknown.`;
+}
+
 /** @param {import("./types").Recovery | null} recovery */
 function describeRecovery(recovery) {
   if (!recovery) return "No disk was lost.";
   const { kind, detected_us, next_step } = recovery;
   return `The pump started with ${kind === "empty" ? "an empty" : "an older"} database at ` +
-    `${formatTime(detected_us)}. Next: ${next_step}.`;
+    `${formatTime(detected_us)}. The counts cover only the controllers' present logs. ` +
+    `Next: ${next_step}.`;
 }
 
 function renderSites() {
@@ -38,10 +45,12 @@ function renderSites() {
       (site.has_reported || period ? describePeriod(period) : "unknown");
     setText(name, formatName(site));
     setText(note, [site.has_reported ? "" : "Has not reported yet.",
+      site.unknown ? describeUnknownPeriod(site.unknown) : "",
       site.valve_closed ? "The pump closed its valve." : ""].join(" ").trim());
     setText(recovered, describeCell(site.recovered));
     setText(awaited, describeCell(site.awaited), site.awaited ? "warning" : "neutral");
-    setText(lost, describeCell(site.lost), site.lost ? "critical" : "neutral");
+    setText(lost, site.unknown && !site.lost ? "unknown" : describeCell(site.lost),
+      site.lost ? "critical" : "neutral");
   });
   const total = formatCount(matches.length, "site");
   setTextById("recovery-count",

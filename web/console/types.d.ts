@@ -194,6 +194,7 @@ export interface RecoverySite {
   recovered: MessagePeriod | null;
   awaited: MessagePeriod | null;
   lost: MessagePeriod | null;
+  unknown: { from_us: number | null; to_us: number | null } | null;
 }
 
 export interface Recovery {

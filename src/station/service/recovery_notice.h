@@ -1,43 +1,10 @@
 // Tells the operator what the last loss of the pump's disk has cost, and what to do.
 #pragma once
 
-#include "station/disk_loss_log.h"
-#include "station/service/controller_table.h"
+#include "station/service/recovery.h"
 #include "station/service/service_error.h"
 
 namespace fieldmesh::station {
-
-/// Messages, and bounds on their send times. An unknown bound is empty.
-struct MessagePeriod {
-  std::size_t message_count = 0;
-  std::optional<WallTime> from;
-  std::optional<WallTime> to;
-
-  void add_period(const MessagePeriod& other);
-};
-
-struct SiteRecovery {
-  /// False if the pump has not heard the controller since the loss, so that nothing is known.
-  bool has_reported = true;
-  bool is_valve_closed = false;
-  MessagePeriod recovered;
-  MessagePeriod awaited;
-  MessagePeriod lost;
-};
-
-struct Recovery {
-  DiskLoss loss;
-  /// By controller. It omits those that have reported and are unaffected.
-  std::map<NodeId, SiteRecovery> sites;
-
-  /// Adds the controllers of `table` that have not reported.
-  void add_unreported_controllers(const ControllerTable& table);
-};
-
-Recovery load_recovery(const Database& database, const DiskLoss& loss, NodeId pump_id);
-/// As load_recovery() for the last loss, but returns nullopt unless it is recent.
-std::optional<Recovery> load_current_recovery(const Database& database,
-                                              const PumpDirectory& directory, WallTime now);
 
 /// Returns the notice as one paragraph.
 std::string describe_recovery(const Recovery& recovery, const SiteIndex& sites);
