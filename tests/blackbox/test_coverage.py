@@ -237,3 +237,19 @@ def test_coverage_of_a_revoked_controller_ends_with_the_backup(
     wait_until(lambda: local_mesh.get_status(PUMP)["revoked_count"] == 1)
     assert list_states(station, THIEF)[1:] == [("complete", 1), ("unverified", None)]
     assert not get_site_recovery(station, THIEF)["has_reported"]
+    assert get_site_recovery(station, THIEF)["revoked"]
+
+
+def test_empty_pump_names_a_replaced_controller(local_mesh, station, run_on_node):
+    local_mesh.start_nodes(THIEF)
+    station.deliver_readings(b"lost", source=THIEF)
+    station.deliver_readings(b"refilled")
+    local_mesh.stop_node(THIEF)
+    run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
+    station.update_site(THIEF, id=40, replaced_ids=[THIEF])
+    replace_directory(local_mesh, PUMP)
+    start_pump(local_mesh)
+    station.start_server()
+    station.deliver_readings(b"new")
+    assert f"which cannot send them again ({THIEF})" in station.get_alarms()["disk_lost"]
+    assert THIEF in [entry["controller"] for entry in station.get_json("coverage")["controllers"]]

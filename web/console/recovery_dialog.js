@@ -44,7 +44,8 @@ function renderSites() {
     const describeCell = (period) =>
       (site.has_reported || period ? describePeriod(period) : "unknown");
     setText(name, formatName(site));
-    setText(note, [site.has_reported ? "" : "Has not reported yet.",
+    setText(note, [site.has_reported || site.revoked ? "" : "Has not reported yet.",
+      site.revoked ? "Revoked, so it cannot send its readings again." : "",
       site.unknown ? describeUnknownPeriod(site.unknown) : "",
       site.valve_closed ? "The pump closed its valve." : ""].join(" ").trim());
     setText(recovered, describeCell(site.recovered));

@@ -190,6 +190,7 @@ export interface RecoverySite {
   controller: number;
   site: string;
   has_reported: boolean;
+  revoked: boolean;
   valve_closed: boolean;
   recovered: MessagePeriod | null;
   awaited: MessagePeriod | null;

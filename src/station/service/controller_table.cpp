@@ -63,14 +63,25 @@ ControllerTable load_controller_table(PumpClient& pump, const SqlitePumpStore& s
                         parse_assignments(state.at("assignments"))};
   for (const Site& site : sites.get_sites()) {
     if (is_assigned(site, table)) table.entries[site.id].is_stored_spare = site.is_spare;
+    if (site.role != Role::kController ||
+        (site.pump_id != table.pump_id && !is_assigned(site, table))) {
+      continue;
+    }
+    if (!is_assigned(site, table)) table.former_entries[site.id].is_stored_spare = site.is_spare;
+    for (const NodeId id : site.replaced_ids) {
+      if (has_left_pump(id, site, table)) table.former_entries.try_emplace(id);
+    }
   }
   for (const ControllerRow& row : rows) {
     const Site* site = sites.find_site(row.id);
-    if (site && has_left_pump(row.id, *site, table)) continue;
-    table.entries[row.id] = make_entry(parse_controller_row(row), digest);
+    const bool has_left = site && has_left_pump(row.id, *site, table);
+    (has_left ? table.former_entries : table.entries)[row.id] =
+        make_entry(parse_controller_row(row), digest);
   }
-  for (auto& [id, entry] : table.entries) {
-    if (table.revoked_ids.contains(id)) entry.state = ControllerState::kRevoked;
+  for (auto* entries : {&table.entries, &table.former_entries}) {
+    for (auto& [id, entry] : *entries) {
+      if (table.revoked_ids.contains(id)) entry.state = ControllerState::kRevoked;
+    }
   }
   for (const auto& [id, count] : store.count_pending_messages()) {
     const auto entry = table.entries.find(id);

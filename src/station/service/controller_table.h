@@ -34,6 +34,8 @@ struct ControllerTable {
   std::set<NodeId> revoked_ids;
   AssignmentMap assignments;
   std::map<NodeId, ControllerEntry> entries;
+  /// The controllers that were this pump's, and have been moved, or replaced and revoked.
+  std::map<NodeId, ControllerEntry> former_entries;
   /// Controllers that an order has moved to this pump, and that it has never heard.
   std::vector<NodeId> pending_move_ids;
   /// The stored records may be older than the node's.

@@ -74,8 +74,9 @@ std::set<NodeId> select_controllers(const Database& database, const SiteIndex& s
     const auto sources = list_range_sources(database, query.after, query.max_controller_count + 1);
     ids.insert(sources.begin(), sources.end());
     for (const Site& site : sites.get_sites()) {
-      if (site.role == Role::kController && site.pump_id == pump_id && !site.is_spare)
-        ids.insert(site.id);
+      if (site.role != Role::kController || site.pump_id != pump_id) continue;
+      if (!site.is_spare) ids.insert(site.id);
+      ids.insert(site.replaced_ids.begin(), site.replaced_ids.end());
     }
   }
   ids.erase(ids.begin(), ids.upper_bound(query.after));

@@ -5,7 +5,7 @@
 namespace fieldmesh::station {
 namespace {
 
-/// A revoked controller that was silent for this long before a backup is not waited for.
+/// A revoked or moved controller that was silent for this long before a backup had already left.
 constexpr auto kMaxContactInterval = 1h;
 
 /// Reads a count and two times from the columns 1 to 3.
@@ -94,15 +94,21 @@ void MessagePeriod::add_period(const MessagePeriod& other) {
 }
 
 void Recovery::add_unreported_controllers(const ControllerTable& table) {
-  for (const auto& [id, entry] : table.entries) {
-    const bool was_revoked_before = entry.state == ControllerState::kRevoked &&
-                                    entry.last_seen_at &&
-                                    *entry.last_seen_at + kMaxContactInterval < loss.last_kept_at;
-    const bool has_reported = entry.has_inventory && entry.last_seen_at >= loss.started_at;
-    if (!has_reported && !was_revoked_before && !entry.is_stored_spare)
-      sites[id].has_reported = false;
-    if (has_reported && !ids_with_ranges.contains(id)) sites[id].unknown.emplace();
-  }
+  const auto add_controller = [this](NodeId id, const ControllerEntry& entry, bool is_current) {
+    const bool is_revoked = entry.state == ControllerState::kRevoked;
+    if (entry.has_inventory && entry.last_seen_at >= loss.started_at) {
+      if (is_current && !ids_with_ranges.contains(id)) sites[id].unknown.emplace();
+      return;
+    }
+    const bool had_left = (is_revoked || !is_current) && entry.last_seen_at &&
+                          *entry.last_seen_at + kMaxContactInterval < loss.last_kept_at;
+    if (had_left || entry.is_stored_spare) return;
+    sites[id].has_reported = false;
+    sites[id].is_revoked = is_revoked;
+  };
+  for (const auto& [id, entry] : table.entries) add_controller(id, entry, /*is_current=*/true);
+  for (const auto& [id, entry] : table.former_entries)
+    add_controller(id, entry, /*is_current=*/false);
 }
 
 Recovery load_recovery(const Database& database, const DiskLoss& loss, NodeId pump_id) {

@@ -18,6 +18,8 @@ struct MessagePeriod {
 struct SiteRecovery {
   /// False if the pump has not heard the controller since the loss, so that nothing is known.
   bool has_reported = true;
+  /// It has not reported, and never will.
+  bool is_revoked = false;
   bool is_valve_closed = false;
   MessagePeriod recovered;
   MessagePeriod awaited;

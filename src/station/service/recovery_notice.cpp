@@ -18,7 +18,8 @@ std::vector<NodeId> list_sites(const Recovery& recovery, Predicate is_match) {
 }
 
 std::vector<NodeId> list_unreported_sites(const Recovery& recovery) {
-  return list_sites(recovery, [](const SiteRecovery& site) { return !site.has_reported; });
+  return list_sites(
+      recovery, [](const SiteRecovery& site) { return !site.has_reported && !site.is_revoked; });
 }
 
 MessagePeriod sum_periods(const Recovery& recovery, PeriodMember member) {
@@ -41,11 +42,20 @@ std::vector<NodeId> list_sites_with_new_log(const Recovery& recovery) {
   return list_sites(recovery, [](const SiteRecovery& site) { return site.unknown.has_value(); });
 }
 
+std::vector<NodeId> list_revoked_sites(const Recovery& recovery) {
+  return list_sites(recovery, std::mem_fn(&SiteRecovery::is_revoked));
+}
+
 std::string describe_unknown_readings(const Recovery& recovery, const SiteIndex& sites) {
   std::vector<std::string> parts;
   if (const std::vector<NodeId> ids = list_unreported_sites(recovery); !ids.empty()) {
     parts.push_back(fmt::format("the readings of {} controller(s) that have not reported ({})",
                                 ids.size(), format_device_list(ids, sites)));
+  }
+  if (const std::vector<NodeId> ids = list_revoked_sites(recovery); !ids.empty()) {
+    parts.push_back(fmt::format(
+        "the readings of {} revoked or replaced controller(s), which cannot send them again ({})",
+        ids.size(), format_device_list(ids, sites)));
   }
   if (const std::vector<NodeId> ids = list_sites_with_new_log(recovery); !ids.empty()) {
     MessagePeriod total;
@@ -57,7 +67,8 @@ std::string describe_unknown_readings(const Recovery& recovery, const SiteIndex&
                                 ids.size(), format_device_list(ids, sites),
                                 describe_bounds(total)));
   }
-  parts.emplace_back("any readings that only a controller's replaced or restored storage had");
+  parts.emplace_back(
+      "any readings that only a retired controller, or a controller's earlier storage, had");
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 
@@ -76,7 +87,7 @@ std::string describe_next_step(const Recovery& recovery) {
   if (!list_unreported_sites(recovery).empty())
     steps.emplace_back("check the controllers that have not reported, before their logs overflow");
   if (sum_periods(recovery, &SiteRecovery::lost).message_count > 0 ||
-      !list_sites_with_new_log(recovery).empty()) {
+      !list_sites_with_new_log(recovery).empty() || !list_revoked_sites(recovery).empty()) {
     steps.emplace_back(
         "get any lost readings from a backup or the old disk, with `fieldmesh-station export -d "
         "DIR BACKUP`");
@@ -133,6 +144,7 @@ Json encode_recovery(const Recovery& recovery, const SiteIndex& sites) {
     rows.push_back({{"controller", id},
                     {"site", sites.get_site_name(id, recovery.loss.started_at)},
                     {"has_reported", site.has_reported},
+                    {"revoked", site.is_revoked},
                     {"valve_closed", site.is_valve_closed},
                     {"recovered", encode_period(site.recovered)},
                     {"awaited", encode_period(site.awaited)},
