@@ -7,6 +7,9 @@ controller's block. Commanding it anyway could water the wrong field, so every b
 an unrevoked controller that the list lacks. The result also clears `has_site_list`, which existing clients already treat as "incomplete". A controller that only
 changes its block leaves no such evidence.
 
+The first version missed the usual way to add a controller: an independent test installed a spare, which the old list does have. A spare that has ever been heard
+would have failed every block for good after one bench test, so only one that the pump hears now counts.
+
 **A site that is gone.** Its revoked controller failed every command of its block, for good.
 
 | Option | Why not |

@@ -166,16 +166,19 @@ Result<> check_group_result(const ValveOptions& options, const Json& result) {
   if (options.method == "valve_status") return {};
   if (counts.contains("unlisted")) {
     return make_failure(
-        "the site list lacks {} controller(s) that may be in this block; use the current "
-        "sites.json",
+        "{} controller(s) may be in this block, but the site list lacks them or has them in "
+        "storage; "
+        "use the current sites.json",
         counts.at("unlisted").dump());
   }
   if (!result.at("has_site_list")) {
     return make_failure("no usable sites.json shows whether further valves remain; pass --sites");
   }
   if (!counts.contains("remaining")) return {};
-  return make_failure("{} valve(s) belong to other pumps; give a --socket for each pump",
-                      counts.at("remaining").dump());
+  return make_failure(
+      "{} valve(s) belong to other pumps; give a --socket for each pump, and check that all have "
+      "the same sites.json",
+      counts.at("remaining").dump());
 }
 
 /// Each pump has a thread, so one that is dead or does not answer delays no other's commands.

@@ -94,7 +94,8 @@ std::string describe_valve_group(const Json& result) {
   }
   if (const std::vector<std::uint32_t> unlisted = result.at("unlisted_controllers");
       !unlisted.empty()) {
-    text += fmt::format("Heard, but not in the site list: {}\n", fmt::join(unlisted, ", "));
+    text += fmt::format("Heard, but not installed according to the site list: {}\n",
+                        fmt::join(unlisted, ", "));
   } else if (!result.at("has_site_list")) {
     text += "No site list: further valves may remain\n";
   }

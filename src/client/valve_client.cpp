@@ -344,6 +344,8 @@ Reply<Json> ValveClient::select_valves(const ValveGroup& group, bool is_open) {
   std::map<NodeId, Json> members;
   if (group) {
     unlisted_ids = find_unlisted_ids(own_ids, foreign_ids);
+    unlisted_ids.merge(find_running_spares(own_ids));
+    for (const Site* site : group_sites) unlisted_ids.erase(site->id);
   } else {
     for (const NodeId id : own_ids) members[id] = {{"controller", id}, {"site", ""}};
   }
@@ -392,6 +394,23 @@ std::set<NodeId> ValveClient::find_unlisted_ids(std::set<NodeId> ids,
     for (const NodeId id : site.replaced_ids) ids.erase(id);
   }
   for (const NodeId id : revoked_ids_) ids.erase(id);
+  return ids;
+}
+
+std::set<NodeId> ValveClient::find_running_spares(const std::set<NodeId>& own_ids) {
+  std::vector<Json> requests;
+  for (const Site& site : sites_) {
+    if (!site.is_spare || !own_ids.contains(site.id) || revoked_ids_.contains(site.id)) continue;
+    requests.push_back(
+        {{"method", "valve_status"}, {"controller", site.id}, {"message_id", kUnusedMessageId}});
+  }
+  const std::vector<Reply<Json>> replies = client_.send_requests(timeout_, requests);
+  std::set<NodeId> ids;
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    // The position of a silent controller is unknown.
+    if (!replies[index] || replies[index]->at("valve_state").at("position") != "unknown")
+      ids.insert(requests[index].at("controller").get<NodeId>());
+  }
   return ids;
 }
 

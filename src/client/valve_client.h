@@ -58,6 +58,8 @@ class ValveClient {
   /// Returns the unrevoked ids of both arguments that the site list lacks. Any block may have them.
   std::set<NodeId> find_unlisted_ids(std::set<NodeId> ids,
                                      const std::map<NodeId, NodeId>& foreign_ids) const;
+  /// Returns the spares that this pump hears now. They may have been installed in any block.
+  std::set<NodeId> find_running_spares(const std::set<NodeId>& own_ids);
   RequestError describe_foreign_controller(NodeId controller, const Site* site) const;
 
   BlockingClient& client_;

@@ -208,6 +208,21 @@ def test_block_fails_while_a_heard_controller_is_unlisted(station, run_valve, un
     assert "controllers_unlisted" not in station.get_alarms()
 
 
+def test_block_fails_while_a_listed_spare_is_running(station, local_mesh, run_valve):
+    station.update_site(50, block="East")
+    station.update_site(OWN, spare=True, block="")
+    station.start_server()
+    wait_until(lambda: run_valve("status", OWN)["valve_state"]["position"] == "closed")
+    result = run_valve("open", "--block=East", "--duration=1h", expected_status=1)
+    assert (list_members(result), result["unlisted_controllers"]) == ([50], [OWN])
+    assert f'({OWN} "Orchard")' in station.get_alarms()["controllers_unlisted"]
+
+    for node_id in (OWN, PUMP):
+        local_mesh.stop_node(node_id)
+    local_mesh.start_nodes(PUMP)
+    run_valve("close", "--block=East")
+
+
 def test_block_does_not_wait_for_a_retired_site(
     station, run_valve, run_fieldmesh, run_on_node, tmp_path
 ):

@@ -12,6 +12,8 @@ constexpr std::chrono::days kIncidentAlarmDuration{1};
 /// Either leaves 8 of an outbox's 10 hours, at a reading every 30 s.
 constexpr std::chrono::hours kAlarmSilence{2};
 constexpr int kAlarmOutboxPercent = 20;
+/// A spare that has been switched off again raises no alarm.
+constexpr std::chrono::minutes kSpareSilence{5};
 
 template <typename Predicate>
 std::vector<NodeId> find_unrevoked_ids(const ControllerTable& table, Predicate is_match) {
@@ -59,13 +61,19 @@ std::vector<NodeId> query_unlisted_ids(const Database& database, const SiteIndex
 }
 
 std::optional<std::string> check_unlisted_controllers(std::vector<NodeId> ids,
-                                                      const ControllerTable& table,
+                                                      const ControllerTable& table, WallTime now,
                                                       const SiteIndex& sites) {
+  for (const auto& [id, entry] : table.entries) {
+    const Site* site = sites.find_site(id);
+    if (site != nullptr && site->id == id && site->is_spare &&
+        now - entry.last_seen_at.value_or(WallTime{}) < kSpareSilence)
+      ids.push_back(id);
+  }
   std::erase_if(ids, [&table](NodeId id) { return table.revoked_ids.contains(id); });
   if (ids.empty()) return std::nullopt;
   return fmt::format(
-      "the site list lacks {} controller(s) that a pump has heard ({}), so a block may miss them; "
-      "copy the current sites.json to this pump",
+      "{} controller(s) are heard, but the site list lacks them or has them in storage ({}), so a "
+      "block may miss them; update the roster, and copy the current sites.json to this pump",
       ids.size(), format_device_list(ids, sites));
 }
 

@@ -13,7 +13,7 @@ std::vector<NodeId> query_unlisted_ids(const Database& database, const SiteIndex
 std::optional<std::string> check_interruptions(const std::vector<NodeId>& ids,
                                                const SiteIndex& sites);
 std::optional<std::string> check_unlisted_controllers(std::vector<NodeId> ids,
-                                                      const ControllerTable& table,
+                                                      const ControllerTable& table, WallTime now,
                                                       const SiteIndex& sites);
 std::optional<std::string> check_clones(const ControllerTable& table, WallTime now,
                                         const SiteIndex& sites);

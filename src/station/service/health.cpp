@@ -183,7 +183,8 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
       {"database_reader_stalled", "warning", check_write_ahead_log(health), has_database},
       {"site_list_unusable", "warning", check_site_list(health)},
       {"controllers_unlisted", "warning",
-       has_table ? check_unlisted_controllers(health.unlisted_ids, controllers, sites) : Message(),
+       has_table ? check_unlisted_controllers(health.unlisted_ids, controllers, health.time, sites)
+                 : Message(),
        has_table && has_database},
       {"replaced_not_revoked", "warning", check_replaced_devices(health), has_table},
       {"moves_pending", "warning", check_pending_moves(health), has_table},
