@@ -28,6 +28,7 @@ void record_valve_changes(Database& database, const PumpBatch& batch, InboxCurso
 
 bool is_report_redundant(const Database& database, const ValveReport& report,
                          const Command& command) {
+  if (is_outcome_pending(command.valve_outcome)) return true;
   return report.outcome == ValveOutcome::kApplied &&
          make_valve_status(command).state == ValveCommandState::kApplied &&
          database.query_integer<bool>(

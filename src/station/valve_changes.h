@@ -18,7 +18,8 @@ struct ValveChange {
 /// Call it before the commands of `batch` are written. `last_cursor` excludes its messages.
 void record_valve_changes(Database& database, const PumpBatch& batch, InboxCursor last_cursor);
 
-/// True if a change has already shown what `report` says about `command`.
+/// True if a change shows what `report` says about `command`: an earlier one, or the one that ends
+/// a command which still waits for the controller's status.
 bool is_report_redundant(const Database& database, const ValveReport& report,
                          const Command& command);
 
