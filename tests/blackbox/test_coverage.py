@@ -222,6 +222,21 @@ def test_new_device_after_a_restore_raises_no_loss(local_mesh, station, tmp_path
     assert list_reading_alarms(station) == {"disk_lost"}
 
 
+def test_backup_that_lacks_a_controller_raises_no_alarm_for_another(local_mesh, station, tmp_path):
+    station.deliver_readings(b"in the backup")
+    station.run_command("backup", tmp_path / "backup")
+    local_mesh.start_nodes(THIEF)
+    station.deliver_readings(b"refilled", source=THIEF)
+    replace_directory(local_mesh, PUMP, tmp_path / "backup")
+    start_pump(local_mesh)
+    for node_id in (THIEF, RELAY):
+        station.deliver_readings(b"new", source=node_id)
+    station.start_server()
+    for node_id in (THIEF, RELAY):
+        assert list_states(station, node_id)[1:-1] == [("complete", 2)]
+    assert list_reading_alarms(station) == {"disk_lost"}
+
+
 def test_coverage_of_a_revoked_controller_ends_with_the_backup(
     local_mesh, station, run_on_node, tmp_path
 ):

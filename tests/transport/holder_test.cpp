@@ -77,6 +77,30 @@ TEST_F(HolderTest, RestartDuringARefillCopiesAtMostTwoWindowsToTheNextPump) {
   EXPECT_LE(stored_count, 500U + 2 * kMaxWindowSize);
 }
 
+TEST_F(HolderTest, RefillOfARevokedPumpsReadingsLosesNoRequestId) {
+  const auto send_open = [this] {
+    return pump.transport
+        ->send_valve_command(kControllerId, {ValveAction::kOpen, 10s, 60s}, "only once")
+        .value();
+  };
+  lend_controller(1000);
+  run_for(1min);
+  send_open();
+  run_for(1min);
+  deliver_readings(1);
+  revoke_pump(borrower);
+  run_for(1h);
+  controller.restart_node();
+  replace_disk(pump);
+  run_for(1h);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 1001));
+  const MessageId id = send_open();
+  run_for(1min);
+  EXPECT_EQ(pump.disk.pump_store.find_command(kControllerId, id).value().valve_outcome,
+            ValveOutcome::kDuplicate);
+  EXPECT_EQ(controller.valve_open_count, 1U);
+}
+
 TEST_F(HolderTest, FormerPumpStoresItsRefillAndTheNextLoanInOrder) {
   lend_controller(2);
   const Disk backup = borrower.disk;

@@ -7,59 +7,68 @@
 namespace fieldmesh::test {
 namespace {
 
+/// Each set includes the previous one.
+enum class FaultSet : std::uint8_t { kIntactDisks, kIntactController, kAll };
+
 class ReadingCampaign : HolderTestbed {
  public:
   explicit ReadingCampaign(std::uint64_t seed) : HolderTestbed(seed), backups_(pumps.size()) {}
 
-  void run_campaign() {
-    const std::vector<std::function<void()>> actions = make_actions();
+  void run_campaign(FaultSet fault_set) {
+    std::vector<Action> actions = make_actions();
+    std::erase_if(actions, [=](const Action& action) { return action.first > fault_set; });
     std::vector<double> weights(actions.size());
     // Half of the seeds have few kinds of fault, so that the conditional checks apply too.
-    const std::size_t zero_weight_count = draw_index(2) == 0 ? 1 : 5;
+    const std::size_t zero_weight_count = draw_index(2) == 0 || fault_set != FaultSet::kAll ? 1 : 5;
     for (double& weight : weights)
       weight = draw_index(zero_weight_count + 3) < 3 ? std::array{1, 1, 4}[draw_index(3)] : 0;
     weights[0] = 10;
     weights[1] = draw_index(3) == 0 ? 2 : 0;
     std::discrete_distribution<std::size_t> distribution(weights.begin(), weights.end());
     for (int step = 1; step <= 100 && !testing::Test::HasFailure(); ++step) {
-      actions[distribution(environment.random)]();
+      actions[distribution(environment.random)].second();
       run_for(1ms * (16U << draw_index(13)));
       if (step % 10 == 0) check_pumps();
     }
-    if (draw_index(10) == 0) revoke_controller();
+    if (draw_index(10) == 0 && fault_set == FaultSet::kAll) revoke_controller();
     stop_faults();
     run_for(2h);
     check_pumps();
     check_progress(pumps, controller);
     check_losses_are_counted();
+    check_losses_are_real();
     check_intact_history();
   }
 
  private:
+  /// The smallest set that has the action, and the action.
+  using Action = std::pair<FaultSet, std::function<void()>>;
+
   std::size_t draw_index(std::size_t count) { return environment.random() % count; }
   Pump& draw_pump() { return *pumps[draw_index(pumps.size())]; }
 
-  std::vector<std::function<void()>> make_actions() {
+  std::vector<Action> make_actions() {
+    using enum FaultSet;
     return {
-        [this] { send_readings(1 + draw_index(3)); },
-        [this] { send_readings(400); },
-        [this] { move_to_pump(draw_pump()); },
-        [this] { revoke_random_pump(); },
-        [this] { deliver_orders(); },
-        [this] { controller.restart_node(); },
-        [this] { draw_pump().restart_node(); },
-        [this] { back_up_pumps(); },
-        [this] { replace_pump_disk(/*is_empty=*/true); },
-        [this] { replace_pump_disk(/*is_empty=*/false); },
-        [this] { draw_pump().disk.pump_store.set_disk_full(draw_index(3) == 0); },
-        [this] { controller_backup_ = copy_disk(controller.disk); },
-        [this] { replace_controller_disk(); },
-        [this] { corrupt_record(kOutboxRegion); },
-        [this] { corrupt_record(kInboxControlRegion); },
-        [this] { fail_flash_operations(); },
-        [this] { randomize_path(); },
-        [this] { replay_datagrams(); },
-        [this] { run_for(draw_index(8) == 0 ? Duration{kSendTimePeriod} : 1min); },
+        {kIntactDisks, [this] { send_readings(1 + draw_index(3)); }},
+        {kIntactDisks, [this] { send_readings(400); }},
+        {kIntactDisks, [this] { move_to_pump(draw_pump()); }},
+        {kIntactController, [this] { revoke_random_pump(); }},
+        {kIntactDisks, [this] { deliver_orders(); }},
+        {kIntactDisks, [this] { controller.restart_node(); }},
+        {kIntactDisks, [this] { draw_pump().restart_node(); }},
+        {kIntactController, [this] { back_up_pumps(); }},
+        {kIntactController, [this] { replace_pump_disk(/*is_empty=*/true); }},
+        {kIntactController, [this] { replace_pump_disk(/*is_empty=*/false); }},
+        {kIntactDisks, [this] { draw_pump().disk.pump_store.set_disk_full(draw_index(3) == 0); }},
+        {kAll, [this] { controller_backup_ = copy_disk(controller.disk); }},
+        {kAll, [this] { replace_controller_disk(); }},
+        {kAll, [this] { corrupt_record(kOutboxRegion); }},
+        {kAll, [this] { corrupt_record(kInboxControlRegion); }},
+        {kAll, [this] { fail_flash_operations(); }},
+        {kIntactDisks, [this] { randomize_path(); }},
+        {kIntactDisks, [this] { replay_datagrams(); }},
+        {kIntactDisks, [this] { run_for(draw_index(8) == 0 ? Duration{kSendTimePeriod} : 1min); }},
     };
   }
 
@@ -79,7 +88,14 @@ class ReadingCampaign : HolderTestbed {
       for (const SignedOrder& order : orders) node.apply_order(order);
     };
     for (Pump* node : pumps) update_node(*node);
+    const NodeId previous_pump_id = controller.transport->get_pump_id();
     update_node(controller);
+    if (controller.transport->get_pump_id() == previous_pump_id) return;
+    const SequenceNumber first_queued =
+        controller.transport->get_store().get_outbox_range().first_queued;
+    for (const auto& [id, number] : controller.accepted) {
+      if (id.sequence >= first_queued) queued_at_a_move_.insert(number);
+    }
   }
 
   void move_to_pump(const Pump& destination) {
@@ -193,13 +209,49 @@ class ReadingCampaign : HolderTestbed {
       ASSERT_TRUE(accounted.contains(id.sequence)) << "reading " << number << " is lost in silence";
   }
 
-  /// Kills, moves and a lossy path cause no alarm, and no disorder while the log has every message.
+  /// With the controller's disk intact, `readings_lost` covers only readings that the pump itself
+  /// or a revoked pump has stored. R2 alone would allow it for those of an intact pump.
+  void check_losses_are_real() {
+    if (has_lost_controller_disk_ || has_flash_fault_ || revoked_ids_.contains(kControllerId))
+      return;
+    EXPECT_THAT(controller.failed, testing::IsEmpty());
+    std::map<SequenceNumber, MessageNumber> numbers;
+    for (const auto& [id, number] : controller.accepted) numbers.emplace(id.sequence, number);
+    for (Pump* node : pumps) {
+      if (is_revoked(*node)) continue;
+      for (const CoverageInterval& interval : compute_coverage(read_ranges(*node))) {
+        if (interval.alarm != CoverageAlarm::kReadingsLost) continue;
+        for (std::size_t offset = 0; offset < interval.get_count(); ++offset) {
+          const MessageNumber number = numbers.at(interval.first.sequence + offset);
+          ASSERT_TRUE(
+              std::ranges::any_of(pumps,
+                                  [&](Pump* holder) {
+                                    return (holder == node || is_revoked(*holder)) &&
+                                           (holder->has_stored(number, MessageKind::kApplication) ||
+                                            holder->has_stored(number, MessageKind::kUnordered));
+                                  }))
+              << "pump " << to_underlying(node->identity.get_id()) << " never had reading "
+              << number;
+        }
+      }
+    }
+  }
+
+  /// Kills, moves and a lossy path cause no alarm, no copy of a reading that was acknowledged
+  /// before a move, and no disorder while the log has every message.
   void check_intact_history() {
     if (has_lost_controller_disk_ || has_lost_pump_disk_ || has_flash_fault_ ||
         !revoked_ids_.empty()) {
       return;
     }
-    EXPECT_THAT(controller.failed, testing::IsEmpty());
+    std::set<MessageNumber> stored;
+    for (const Pump* node : pumps) {
+      for (const MessageNumber number : read_sorted_numbers(*node)) {
+        ASSERT_TRUE(stored.insert(number).second || queued_at_a_move_.contains(number))
+            << "reading " << number << " is on two pumps";
+      }
+    }
+    EXPECT_EQ(stored.size(), controller.accepted.size());
     for (const Pump* node : pumps) EXPECT_THAT(list_alarms(*node), testing::IsEmpty());
     if (controller.transport->get_store().get_outbox_range().oldest == SequenceNumber{}) {
       EXPECT_THAT(controller.unordered, testing::IsEmpty());
@@ -209,6 +261,7 @@ class ReadingCampaign : HolderTestbed {
   std::vector<Disk> backups_;
   Disk controller_backup_;
   std::set<NodeId> revoked_ids_;
+  std::set<MessageNumber> queued_at_a_move_;
   bool has_lost_pump_disk_ = false;
   bool has_lost_controller_disk_ = false;
   bool has_flash_fault_ = false;
@@ -219,13 +272,25 @@ std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(RandomReadingTest, InvariantsHoldUnderEveryFault) {
+void run_seeds(std::uint64_t default_seed_count, FaultSet fault_set) {
   const std::uint64_t first_seed = read_setting("FIELDMESH_FIRST_SEED", 0);
-  const std::uint64_t end_seed = first_seed + read_setting("FIELDMESH_SEED_COUNT", 150);
-  for (std::uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+  const std::uint64_t end_seed =
+      first_seed + read_setting("FIELDMESH_SEED_COUNT", default_seed_count);
+  for (std::uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("FIELDMESH_FIRST_SEED=" + std::to_string(seed));
-    ReadingCampaign(seed).run_campaign();
+    ReadingCampaign(seed).run_campaign(fault_set);
   }
+}
+
+TEST(RandomReadingTest, InvariantsHoldUnderEveryFault) { run_seeds(150, FaultSet::kAll); }
+
+// Few seeds of the test above meet the conditions of the stricter checks.
+TEST(RandomReadingTest, LossesAreExactIfTheControllersDiskIsIntact) {
+  run_seeds(30, FaultSet::kIntactController);
+}
+
+TEST(RandomReadingTest, KillsAndMovesCauseNoAlarmAndNoCopy) {
+  run_seeds(30, FaultSet::kIntactDisks);
 }
 
 }  // namespace

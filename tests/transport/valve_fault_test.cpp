@@ -144,18 +144,23 @@ class ValveCampaign : Testbed {
     if (!id) return std::nullopt;
     const bool is_stored = node.transport->commit_commands();
     const bool is_retry = request.first_number.has_value();
-    oracle_.record_command(node, *id, request, is_stored);
+    oracle_.record_command(node, *id, request, is_stored, &node == &get_current_pump());
     last_command_id_ = *id;
     const bool is_certain_close =
         !request.is_open() && !request.is_conditional() && !is_retry && request.run_count == 0;
     closing_pump_ = is_stored && is_certain_close ? &node : nullptr;
+    if (request.is_open()) is_close_owed_ = false;
+    // An earlier open at the other pump may run if a move prevents the close.
+    is_close_owed_ |= closing_pump_ == &get_current_pump() &&
+                      (is_lent_ ? pump : *second_pump).transport->get_queued_count() == 0;
     return *id;
   }
 
   void cancel_commands() {
     PumpTransport& transport = *draw_client_pump().transport;
     const auto id = draw_index(2) == 0 ? last_command_id_ : std::nullopt;
-    if (transport.stage_valve_cancel(kControllerId, {}, id)) transport.commit_commands();
+    if (transport.stage_valve_cancel(kControllerId, {}, id) && transport.commit_commands())
+      is_close_owed_ = false;
   }
 
   Disk copy_disk(Disk disk) {
@@ -168,6 +173,7 @@ class ValveCampaign : Testbed {
   void replace_controller_disk(const Disk& disk) {
     controller.restart_node(disk);
     if (draw_index(3) != 0) apply_last_order(controller);
+    may_have_lost_order_ = true;
     for (ClientRequest& request : requests_) request.run_count_on_this_disk = 0;
   }
 
@@ -183,7 +189,10 @@ class ValveCampaign : Testbed {
     replace_pump_disk(node, pump_backups_[&node], /*is_restore=*/true);
   }
   /// Unlike a restore, it looks like a restart.
-  void roll_back_pump_disk(PumpTestNode& node) { replace_pump_disk(node, pump_backups_[&node]); }
+  void roll_back_pump_disk(PumpTestNode& node) {
+    replace_pump_disk(node, pump_backups_[&node]);
+    is_close_owed_ = false;  // The image may lack it (docs/limits.md).
+  }
 
   void set_disk_full(PumpTestNode& node, bool is_full) {
     oracle_.get_trace_line() << (is_full ? ": full" : ": free");
@@ -259,8 +268,9 @@ class ValveCampaign : Testbed {
     while (environment.now <= end && !testing::Test::HasFailure()) {
       run_for(step_duration);
       oracle_.check_commands();
+      may_have_lost_order_ &= !has_last_order(controller);
       for (PumpTestNode* node : list_pumps())
-        oracle_.check_position(*node, has_last_order(*node) && has_last_order(controller));
+        oracle_.check_position(*node, has_last_order(*node) && !may_have_lost_order_);
     }
   }
 
@@ -275,6 +285,8 @@ class ValveCampaign : Testbed {
         last_close->valve_outcome != ValveOutcome::kCancelled) {
       EXPECT_FALSE(controller.is_valve_open) << "the last command is a close";
     }
+    EXPECT_FALSE(is_close_owed_ && controller.is_valve_open)
+        << "a close was lost with a disk or a move";
     for (const bool is_open : {true, false}) {
       ClientRequest& request = requests_.emplace_back(ClientRequest{kCloseCommand});
       if (is_open) request = {.command = {ValveAction::kOpen, 1h, 60s}, .token = read_token(node)};
@@ -292,6 +304,10 @@ class ValveCampaign : Testbed {
   std::optional<MessageId> last_command_id_;
   /// Set if the last command is a stored close that nothing can stop.
   PumpTestNode* closing_pump_ = nullptr;
+  /// The owner has stored such a close, and no open or cancel has followed it.
+  bool is_close_owed_ = false;
+  /// The controller's disk was replaced, and has not had the last order since.
+  bool may_have_lost_order_ = false;
   bool is_lent_ = false;
   std::optional<SignedOrder> last_order_;
   StateDigest latest_digest_{};

@@ -11,7 +11,7 @@ bool is_final_state(ValveCommandState state) { return state != ValveCommandState
 }  // namespace
 
 void ValveOracle::record_command(PumpTestNode& pump, MessageId id, ClientRequest& request,
-                                 bool is_stored) {
+                                 bool is_stored, bool is_owner) {
   const std::size_t number = commands_.size();
   trace_ << " as command " << number << (is_stored ? "" : ", which is not stored");
   if (!request.first_number && is_stored) request.first_number = number;
@@ -19,7 +19,8 @@ void ValveOracle::record_command(PumpTestNode& pump, MessageId id, ClientRequest
                                 .request = &request,
                                 .number = number,
                                 .expires_at = testbed_.environment.now + request.command.expiry,
-                                .is_ruled_out = !is_stored && request.is_open()};
+                                .is_ruled_out = !is_stored && request.is_open(),
+                                .is_from_owner = is_owner};
   EXPECT_TRUE(commands_.emplace(id, command).second) << "a command id was reused";
 }
 
@@ -106,6 +107,9 @@ void ValveOracle::check_command(MessageId id, AcceptedCommand& command) {
     EXPECT_FALSE(testbed_.controller.is_valve_open && opening_ == &command)
         << "an opening has not ended";
   }
+  if (status.state == ValveCommandState::kDuplicate && !command.request->is_open()) {
+    EXPECT_GT(command.request->run_count, 0U) << "a close that has never run is a duplicate";
+  }
   if (!is_without_effect(status.state) || !command.request->is_open()) return;
   EXPECT_EQ(command.run_count, 0U) << "V3: an open that has run is without effect";
   command.is_ruled_out = true;
@@ -131,9 +135,10 @@ void ValveOracle::check_position(PumpTestNode& pump, bool is_informed) {
   }
 }
 
-void ValveOracle::check_completion(const PumpTestNode& pump) const {
+void ValveOracle::check_completion(const PumpTestNode& current_pump) const {
   for (const auto& [id, command] : commands_) {
-    EXPECT_TRUE(command.pump != &pump || !command.status || is_final_state(command.status->state))
+    if (command.pump != &current_pump && !command.is_from_owner) continue;
+    EXPECT_TRUE(!command.status || is_final_state(command.status->state))
         << "V4: command " << command.number << " has no outcome";
   }
 }

@@ -33,7 +33,9 @@ class ValveOracle {
   ValveOracle& operator=(const ValveOracle&) = delete;
 
   /// `pump` has staged `request` as the command `id`. `request` must outlive the oracle.
-  void record_command(PumpTestNode& pump, MessageId id, ClientRequest& request, bool is_stored);
+  /// `is_owner` means that the latest assignments give the controller to `pump`.
+  void record_command(PumpTestNode& pump, MessageId id, ClientRequest& request, bool is_stored,
+                      bool is_owner);
   /// The disk of `pump` is replaced, so its commands may return to an earlier state.
   void forget_states(const PumpTestNode& pump);
   /// True if the present disk of `pump` has a command of `request`.
@@ -41,10 +43,11 @@ class ValveOracle {
 
   /// V3, and that each other final state is true and stays.
   void check_commands();
-  /// `is_informed` means that `pump` and the controller have the latest assignments.
+  /// `is_informed` means that `pump` has the latest assignments, and that no lost disk has
+  /// returned the controller to earlier ones.
   void check_position(PumpTestNode& pump, bool is_informed);
-  /// V4, for the commands of `pump`.
-  void check_completion(const PumpTestNode& pump) const;
+  /// V4, for the commands of `current_pump` and those that another has accepted as the owner.
+  void check_completion(const PumpTestNode& current_pump) const;
 
   std::ostream& start_trace_line();
   std::ostream& get_trace_line() { return trace_; }
@@ -63,6 +66,7 @@ class ValveOracle {
     std::optional<ValveCommandStatus> status;
     /// A pump has said that it has no effect.
     bool is_ruled_out = false;
+    bool is_from_owner = false;
     unsigned run_count = 0;
   };
 

@@ -119,6 +119,16 @@ TEST_F(ValveVersionTest, OpenFromBeforeTheControllersBootIsCancelled) {
   EXPECT_EQ(controller.valve_open_count, 0);
 }
 
+// A limit: the same statuses would date an open from just before the boot.
+TEST_F(ValveVersionTest, OpenWithinATransitTimeOfTheBootIsCancelledAndTheNextRuns) {
+  path.settings.latency = 300ms;
+  controller.restart_node();
+  run_for(100ms);
+  EXPECT_EQ(await_outcome(open_valve(1h)), ValveOutcome::kPrecedesBoot);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_EQ(await_outcome(open_valve(1h)), ValveOutcome::kApplied);
+}
+
 TEST_F(ValveVersionTest, OneSlowStatusDoesNotCancelAnOpenSoonAfterTheBoot) {
   controller.restart_node();
   run_for(500ms);
