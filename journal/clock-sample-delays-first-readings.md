@@ -41,3 +41,5 @@ as after a request that is delayed by that much.
 **Tests.** `tests/transport/send_time_test.cpp`: `ReadingsFollowTheRequestAtOnceOnALongRoute` and `HelloDatesTheReadingsThatFollowADelayedRequestOnALongRoute` fail without the fix.
 `IgnoresADelayedHelloAndADelayedRequestOnALongRoute` fails with the first version, and `ReplyDatesTheAnsweredHelloOrElseTheFirst` checks the token.
 The expected failure `KnownIssueTwoDelaysWithinTheRouteEstimateMakeASendTimeLate` shows the remaining error. No node can tell such a delay from the route's own latency.
+
+**Since [range reconciliation](range-reconciliation.md).** Each reading of a running boot has `sent_error_us`. `ErrorBoundCoversTwoDelaysWithinTheRouteEstimate` asserts that it covers the remaining error.

@@ -15,3 +15,5 @@ One corrupt record does no harm.
 A stored version number would also reveal a lost change that was no move.
 
 **Test.** `KnownIssueTwoCorruptLedgerCopiesGiveALoansReadingsToTheLender` expects the failure. `OneCorruptLedgerCopyKeepsTheHolders` is its control.
+
+**Resolved** by [range reconciliation](range-reconciliation.md). The boot adds the pump history's later moves to the ledger, which gives the right holders where marking them unknown would have copied the log. See `CorruptLedgerIsRepairedFromThePumpHistory`.

@@ -22,3 +22,5 @@ The upper bound of `RandomHolderTest` showed that. There was no time for an atte
 
 **Test.** `RestartDuringABackfillLeavesTheGapWithTheFirstSuccessor`, `MoveBeforeTheAuditsAnswerDoesNotRepeatTheGap`, `PumpThatMissesTheAuditCountsTheGapAfterTheMove`,
 `MoveBeforeTheAnswerDoesNotRepeatTheGapOfARefillOrAnOrphanRange`, `ControllerRestoreAfterASecondMoveDoesNotRepeatTheCount`.
+
+**Resolved** by [range reconciliation](range-reconciliation.md). A gap is a range of sequence numbers, so two pumps report the same range, and its union counts it once. See `SuccessorsReportARevokedPumpsEvictedReadingsAsTheSameRange`.

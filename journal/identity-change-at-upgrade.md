@@ -14,3 +14,5 @@ The second needs the refill and the gap, and the old pump may be down or out of 
 wrong one, which would then get the copies and the false gap, while the right one would get no refill.
 
 **Test.** The expected failure `KnownIssueIdentityThatChangesAtTheUpgradeCopiesReadings`. `ChangeOfPumpByIdentityCopiesNoReading` installs the identity after the upgrade.
+
+**Since [range reconciliation](range-reconciliation.md).** Such a log has an unknown holder. The new pump gets the copies, and raises `readings_unverified` instead of claiming a loss. `LogWithoutARecordedPumpGoesToTheNewIdentitysPumpWithoutAClaimOfLoss` asserts that.

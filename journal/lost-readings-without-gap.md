@@ -77,3 +77,5 @@ A pump without `sites.json` does not know its revoked controllers. It reports th
 
 A review suspected that a controller's backup from before a loan raises a false gap.
 `BackupFromBeforeALoanRaisesNoGap` failed before this fix, and passes with it.
+
+**Resolved** by [range reconciliation](range-reconciliation.md). The readings are still lost, but a pump no longer implies that it has them all: their interval is `unverified`. `ReadingsThatBothDisksHaveLostAreOutsideTheCoverage` asserts that.

@@ -27,3 +27,5 @@ Any wait can therefore lose them in the second history, and not waiting copies t
 `FiftyLoansCopyNoReading`, `ReadingsOfLoansThatOverflowTheLedgerAreNotLost`,
 `ReadingsOfLoansThatOverflowTheLedgerStayWithTheirPumps`. `ChangeOfPumpByIdentityCopiesNoReading`
 already passed with [the first pump recorded](commands-after-identity-change.md).
+
+**Since [range reconciliation](range-reconciliation.md).** `ReadingsWhoseHolderIsForgottenAreCopiedUnderTheirIds` asserts the copies, which keep their ids and raise no alarm.

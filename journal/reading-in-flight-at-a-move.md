@@ -16,3 +16,5 @@ and in the second the reading was lost on the way. The controller and the next p
 Only the first choice loses nothing. A short wait would avoid the copy if the previous pump answers, but consumers would still have to join by message id.
 
 **Test.** `ReadingInFlightAtAMoveIsExpectedToReachBothPumps` expects the failure. `ReadingThatADeadPumpHasMissedReachesTheNextOneInOrder` is the second history.
+
+**Since [range reconciliation](range-reconciliation.md).** `ReadingWhoseReceiptIsLostAtAMoveReachesBothPumpsUnderOneId` asserts the copy, which a merged export drops.

@@ -15,3 +15,5 @@ The attempt without a timeout caused the regression above, because the pump cann
 has none of its readings. That was not tried. `KnownIssueAuditThatIsLostForOver30SecondsLeavesNoGap` expects the failure.
 
 **Test.** `ReadingThatOvertakesTheAuditOfARevokedBorrowerKeepsTheGap`, `RequestThatAnnouncesTheReadingsOfARevokedBorrowerLeavesAGap`.
+
+**Resolved** by [range reconciliation](range-reconciliation.md). The inventory precedes every reading of a session, so the pump has the borrower's range before the first new reading, and reclassifies it at the revocation without any further message.

@@ -20,3 +20,5 @@ The fix takes each such controller for a loan after the backup, even if the back
 `KnownIssueMovedControllerProvesNoLossBeforeTheBackup` expects the failure.
 
 **Test.** `RestoreKeepsTheDoubtOfAFirstContactForALaterProof`, `ControllerOfARevokedPumpProvesALossBeforeTheBackup`.
+
+**Resolved** by [range reconciliation](range-reconciliation.md). No pump keeps first contacts. The time before a disk's first reading is `unverified`, whatever other controllers show.

@@ -12,3 +12,5 @@ Clearing the first contacts at a restore removes the gap, but hides the real los
 **Still open.** The returning controller could state when it first reached this pump. A time after the backup would prove no earlier loss. That needs a stored time and a change of the radio protocol, and was not tried.
 
 **Test.** `KnownIssueRestoreThatLacksAControllerReportsAnotherNewOne` expects the failure.
+
+**Resolved** by [range reconciliation](range-reconciliation.md). One controller's ranges imply nothing about another's.

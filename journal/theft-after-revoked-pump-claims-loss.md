@@ -11,3 +11,5 @@ The current pump cannot tell that from lost queries, so it waits for two contact
 **Still open.** A fix needs the controller to answer each revocation of a pump, even one that has none of its readings. That was not tried.
 
 **Test.** `KnownIssueRevocationSoonAfterALenderWithoutReadingsClaimsALoss` expects the failure. `RevokedLenderWithoutReadingsLeavesNoDoubtForALaterRevocation` is its control.
+
+**Resolved** by [range reconciliation](range-reconciliation.md). A gap needs an inventory that has listed its messages (R2). See `RevokedPumpWithoutReadingsRaisesNoAlarm`.

@@ -9,3 +9,5 @@ If the pump then loses its disk, no gap counts the original readings.
 A fix needs the parent's copy id in the flash and in each request.
 
 **Test.** The expected failure `KnownIssueCopyOfAnUnheardCopyLeavesNoGap`.
+
+**Resolved** by [range reconciliation](range-reconciliation.md). Copies have no ids any more. Every restart is `unverified`, so no chain of copies can hide readings inside a `complete` interval (R1).

@@ -13,3 +13,5 @@ A power loss in the upgraded controller's first start had the same effect, becau
 and the readings since have no gap (`KnownIssueOldCopiesOfBothNodesLeaveNoGap`). A later backup of the pump names another disk, and raises one (`OldCopyOfTheControllerIsReportedByAPumpWithANewBackup`).
 
 **Test.** `UpgradedLogOfADeviceThatWasInstalledDuringALoanIsNoRestoredCopy`, `PowerLossDuringTheUpgradeIsNoRestore`, `OldBackupOfASecondSuccessorLeavesNoGap`.
+
+**Resolved** by [range reconciliation](range-reconciliation.md). Disks have no ids any more, so an upgrade is an ordinary restart.

@@ -26,3 +26,5 @@ So the reading is either marked or discarded, and discarding would lose it.
 **Test.** `tests/transport/holder_test.cpp`: `WrappedLogThatIsOlderThanTheLastReadingIsUnordered`,
 `RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered`, `ReturnAfterALoanWithoutAClockOriginIsOrdered`,
 `RefillFromALogThatBeginsInAnOfflineBootIsOrdered`.
+
+**Since [range reconciliation](range-reconciliation.md).** The pump alone decides the order, from the inventory; disk ids are gone. `ReadingsOfADiskThatReturnsAfterLaterOnesAreUnordered` asserts the case without a fix.

@@ -78,6 +78,7 @@ CoverageInterval make_interval(const ReadingRange& range) {
       interval.state = CoverageState::kPending;
       break;
     case RangeState::kElsewhere:
+      if (range.holder == kNoNode) return {};  // Nothing shows that any pump has them.
       interval.state = CoverageState::kElsewhere;
       break;
     case RangeState::kMissing:

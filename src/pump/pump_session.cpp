@@ -25,8 +25,8 @@ void PumpSession::handle_departure() {
   valve_.handle_departure();
 }
 
-void PumpSession::update_ranges(bool is_owner, std::span<const MessageId> discarded_ids) {
-  if (receiver_) try_store_access([&] { receiver_->handle_state_change(is_owner, discarded_ids); });
+void PumpSession::update_ranges(bool is_owner) {
+  if (receiver_) try_store_access([&] { receiver_->handle_state_change(is_owner); });
 }
 
 bool PumpSession::accepts_valve_query() const {
@@ -120,7 +120,7 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   if (!header.has_message_id()) return true;
   const RangeRequest& request = record_->readings.request;
   // A receipt says that the pump expects the message at the position.
-  is_request_due_ |= !request.expects_message() || request.needs_inventory;
+  is_request_due_ |= !request.expects_message() || request.needs_rescan();
   is_receipt_due_ |= header.type != SegmentType::kKeepalive || id != request.position;
   return true;
 }
@@ -219,7 +219,7 @@ void PumpSession::handle_page(const InventoryPage& page, const ClockSample& cloc
   // The controller then knows the whole request from the position.
   const bool is_receipt_enough =
       page.accepts_receipt && !page.entries.empty() && request.page_number == page.number &&
-      request.end == kNoEnd && !request.needs_inventory &&
+      request.end == kNoEnd && !request.needs_rescan() &&
       request.position == MessageId{(page.entries.end() - 1)->stream, page.get_end()};
   (is_receipt_enough ? is_receipt_due_ : is_request_due_) = true;
 }

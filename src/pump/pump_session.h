@@ -31,7 +31,9 @@ class PumpSession {
   /// Starts a new DiskGeneration, and ends the stored session so that the controller learns of it.
   void handle_restore();
   /// As ReadingReceiver::handle_state_change(). After a failed read, the next page or boot does it.
-  void update_ranges(bool is_owner, std::span<const MessageId> discarded_ids);
+  void update_ranges(bool is_owner);
+  /// As in ReadingReceiver.
+  void discard_messages(std::span<const MessageId> ids) { receiver_->discard_messages(ids); }
   bool has_awaited_range() const { return receiver_ && receiver_->has_awaited_range(); }
   NodeId get_controller_id() const { return controller_; }
   /// The controller is revoked or moved away. Gives each of its commands a final state.

@@ -52,9 +52,8 @@ void PumpTransport::handle_state_change() {
   if (table != previous_table) context_.start_stream();
   recent_states_.push_front(state);
   if (recent_states_.size() > kRecentStateCount) recent_states_.pop_back();
-  auto discarded_ids = writes_.discard_revoked_messages();
-  for (auto& [controller, session] : sessions_)
-    session.update_ranges(!is_moved_away(controller), discarded_ids[controller]);
+  for (const auto& [controller, ids] : writes_.discard_revoked_messages())
+    sessions_.at(controller).discard_messages(ids);
   commit_commands();
   loans_.update_loans();
   if (context_.revocations.may_have_missed_move(previous_table, kNoNode, kNoNode))
@@ -64,6 +63,7 @@ void PumpTransport::handle_state_change() {
     session.get_sender().handle_state_change();
     session.get_valve().handle_state_change();
     const bool is_moved = is_moved_away(controller);
+    session.update_ranges(/*is_owner=*/!is_moved);
     const bool has_missed_table = context_.revocations.may_have_missed_move(
         previous_table, controller, get_assumed_pump(controller));
     if (is_moved || has_missed_table || context_.revocations.has_lost_orders())

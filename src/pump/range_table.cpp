@@ -43,7 +43,7 @@ RangeTable::RangeTable(GroupCommit& writes, NodeId source, ReadingRange& open_ra
   if (std::ranges::count(ranges, open_range) == 0) open_range = {};
   for (const ReadingRange& range : ranges) {
     ranges_.emplace(make_range_key(range.first), range);
-    awaited_count_ += range.is_awaited();
+    ++counts_[range.state];
   }
 }
 
@@ -117,14 +117,14 @@ void RangeTable::close_open_range() {
 }
 
 void RangeTable::insert_row(const ReadingRange& range) {
-  ReadingRange& row = ranges_[make_range_key(range.first)];
-  awaited_count_ = awaited_count_ + range.is_awaited() - row.is_awaited();
-  row = range;
+  const auto [entry, is_new] = ranges_.emplace(make_range_key(range.first), range);
+  if (!is_new) --counts_[std::exchange(entry->second, range).state];
+  ++counts_[range.state];
   writes_.stage_range(range);
 }
 
 void RangeTable::delete_row(ReadingRange range) {
-  awaited_count_ -= range.is_awaited();
+  --counts_[range.state];
   ranges_.erase(make_range_key(range.first));
   range.end = range.first.sequence;
   writes_.stage_range(range);

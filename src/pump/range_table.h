@@ -20,7 +20,13 @@ class RangeTable {
   std::vector<ReadingRange> list_parts(StreamId stream, SequenceNumber begin,
                                        SequenceNumber end) const;
   /// True if any range is ReadingRange::is_awaited().
-  bool has_awaited_range() const { return awaited_count_ > 0; }
+  bool has_awaited_range() const {
+    return count_ranges(RangeState::kPending) + count_ranges(RangeState::kQueued) > 0;
+  }
+  /// True if a revocation or a move can change the state of a range.
+  bool depends_on_state() const {
+    return has_awaited_range() || count_ranges(RangeState::kElsewhere) > 0;
+  }
 
   /// Replaces what the series of `range` has at its sequence numbers.
   void assign_range(ReadingRange range);
@@ -34,6 +40,9 @@ class RangeTable {
   using Key = MessageId;
   using Ranges = std::map<Key, ReadingRange>;
 
+  std::size_t count_ranges(RangeState state) const {
+    return counts_.contains(state) ? counts_.at(state) : 0;
+  }
   /// Returns the first range of the series of `id` that ends after it, or else a later range.
   Ranges::const_iterator seek_range(MessageId id) const;
   /// Stages the open range, which then no longer differs from its row.
@@ -44,7 +53,7 @@ class RangeTable {
   GroupCommit& writes_;
   ReadingRange& open_range_;
   Ranges ranges_;
-  std::size_t awaited_count_ = 0;
+  std::map<RangeState, std::size_t> counts_;
 };
 
 /// Returns the part of `range` in [begin, end), without the send times of the ends that it lacks.

@@ -5,11 +5,11 @@
 namespace fieldmesh {
 
 ResumePoint ReadingReceiver::find_resume_point() {
-  if (state_.order_boot_id == 0) return {};
-  ResumePoint point{state_.last_ordered};
+  if (state_.order_boot_id == 0) return {state_.last_ordered};
+  ResumePoint point{state_.last_ordered, {}};
   for (const ReadingRange& range : load_table().list_ranges()) {
     if (range.is_stored() || range.first.sequence > point.id.sequence) continue;
-    if (range.is_awaited()) return {};  // Only a page that covers it ends the wait.
+    if (range.is_awaited()) return {point.id};  // Only a page that covers it ends the wait.
     point.absent_end = std::max(point.absent_end, range.end);
   }
   return point;
@@ -31,8 +31,11 @@ void ReadingReceiver::handle_page(const InventoryPage& page, const ClockSample& 
   RangeClassifier classifier(context_, load_table(), controller_, !page.is_secondary);
   // The controller may have had the order that moves it here before or after this pump.
   if (page.number == 1 && !page.is_secondary) classifier.apply_state();
-  const SequenceNumber reconciled_end =
-      page.is_resumed ? find_resume_point().id.sequence : request.position.sequence;
+  SequenceNumber reconciled_end = request.position.sequence;
+  if (page.is_resumed) {
+    const ResumePoint point = find_resume_point();
+    if (point.absent_end != kNoEnd) reconciled_end = point.id.sequence;
+  }
   request.page_number = page.number;
   writes_.stage_controller(controller_, record_);
   // After a rollback of this disk, the controller may continue beyond what the disk has seen.
@@ -41,8 +44,12 @@ void ReadingReceiver::handle_page(const InventoryPage& page, const ClockSample& 
     return set_request(begin, {kUnknownStream, begin}, begin, false);
   }
 
-  if (page.begin == SequenceNumber{}) request.needs_inventory = false;
+  if (page.begin <= request.rescan_begin) request.rescan_begin = kNoEnd;
   if (page.is_last) state_.inventoried_at = context_.get_pump_time();
+  if (page.evicted_series_tag == get_series_tag(state_.last_ordered.stream)) {
+    state_.order_boot_id = record_.report.boot_id;
+    state_.order_sequence = {};
+  }
   std::vector<ListedRange> entries;
   for (const InventoryEntry& entry : page.entries) {
     const SequenceNumber begin = entries.empty() ? page.begin : entries.back().end;
@@ -56,7 +63,8 @@ void ReadingReceiver::handle_page(const InventoryPage& page, const ClockSample& 
   if (classifier.apply_page(page, entries)) writes_.stage_message_loss(controller_);
   for (const ListedRange& entry : entries) {
     if (!classifier.is_responsible(entry.holder) ||
-        !(entry.stream == kUnknownStream ? claim_entry(entry) : request_entry(entry))) {
+        !(entry.stream == kUnknownStream ? claim_entry(entry)
+                                         : request_entry(entry, page.has_backlog))) {
       continue;
     }
     is_running_boot_requested_ = entry.is_running_boot && request.expects_message();
@@ -66,7 +74,7 @@ void ReadingReceiver::handle_page(const InventoryPage& page, const ClockSample& 
   set_request(page.get_end(), {kUnknownStream, page.get_end()}, page.get_end(), false);
 }
 
-bool ReadingReceiver::request_entry(const ListedRange& entry) {
+bool ReadingReceiver::request_entry(const ListedRange& entry, bool has_backlog) {
   const bool needs_acknowledgement = entry.is_queued || entry.holder != context_.identity.get_id();
   const std::vector<ReadingRange> parts =
       load_table().list_parts(entry.stream, entry.begin, entry.end);
@@ -77,6 +85,10 @@ bool ReadingReceiver::request_entry(const ListedRange& entry) {
     const SequenceNumber end = parts.front().end;
     set_request(entry.begin, {entry.stream, end}, end, parts.front().state == RangeState::kStored);
     return true;
+  }
+  if (has_backlog && !entry.is_queued && !is_ordered(entry)) {
+    state_.request.rescan_begin = std::min(state_.request.rescan_begin, entry.begin);
+    return false;
   }
   const auto later = load_table().list_parts(entry.stream, entry.begin, kNoEnd);
   const auto stored = std::ranges::find_if(later, &ReadingRange::is_stored);
@@ -111,7 +123,7 @@ bool ReadingReceiver::is_ordered(const ListedRange& entry) const {
 void ReadingReceiver::set_request(SequenceNumber begin, MessageId position, SequenceNumber end,
                                   bool is_ordered) {
   RangeRequest& request = state_.request;
-  request = {request.page_number, begin, position, end, is_ordered, request.needs_inventory};
+  request = {request.page_number, begin, position, end, is_ordered, request.rescan_begin};
   reorder_buffer_.clear();
   is_running_boot_requested_ = false;
 }
@@ -161,10 +173,9 @@ void ReadingReceiver::store_message(const BufferedMessage& message) {
   writes_.stage_controller(controller_, record_);
 }
 
-void ReadingReceiver::handle_state_change(bool is_owner, std::span<const MessageId> discarded_ids) {
+void ReadingReceiver::discard_messages(std::span<const MessageId> ids) {
   RangeTable& table = load_table();
-  const ReadingRange open_range = state_.open_range;
-  for (const MessageId id : discarded_ids) {
+  for (const MessageId id : ids) {
     // Nobody has missed the newest messages of an open range, which no pump has acknowledged.
     if (state_.request.end == kNoEnd && is_same_series(id.stream, state_.request.position.stream) &&
         id.sequence >= state_.request.begin) {
@@ -180,10 +191,15 @@ void ReadingReceiver::handle_state_change(bool is_owner, std::span<const Message
                           context_.get_pump_time()});
     }
   }
-  const bool needs_inventory =
-      RangeClassifier(context_, table, controller_, is_owner).apply_state();
-  state_.request.needs_inventory |= needs_inventory;
-  if (needs_inventory || state_.open_range != open_range)
+}
+
+void ReadingReceiver::handle_state_change(bool is_owner) {
+  if (!load_table().depends_on_state()) return;
+  const ReadingRange open_range = state_.open_range;
+  const bool needs_rescan =
+      RangeClassifier(context_, load_table(), controller_, is_owner).apply_state();
+  if (needs_rescan) state_.request.rescan_begin = {};
+  if (needs_rescan || state_.open_range != open_range)
     writes_.stage_controller(controller_, record_);
 }
 

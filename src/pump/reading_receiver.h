@@ -29,8 +29,10 @@ class ReadingReceiver {
   void handle_message(const UpHeader& header, SequenceNumber sequence, const Payload& payload);
   /// See SendTimeTracker::handle_report_clock().
   bool handle_report_clock(const ClockSample& clock) { return times_.handle_report_clock(clock); }
-  /// `discarded_ids` were staged, and will not be committed because the controller is revoked.
-  void handle_state_change(bool is_owner, std::span<const MessageId> discarded_ids);
+  /// `ids` were staged, and will not be committed because the controller is revoked.
+  void discard_messages(std::span<const MessageId> ids);
+  /// `is_owner` is true if the controller is assigned to this pump.
+  void handle_state_change(bool is_owner);
   /// False until the ranges have been read.
   bool has_awaited_range() const { return table_ && table_->has_awaited_range(); }
 
@@ -42,13 +44,13 @@ class ReadingReceiver {
 
   RangeTable& load_table();
   /// Requests or acknowledges the first part of `entry` that needs either. Returns false if there
-  /// is none.
-  bool request_entry(const ListedRange& entry);
+  /// is none, or if it is deferred. See InventoryPage::has_backlog.
+  bool request_entry(const ListedRange& entry, bool has_backlog);
   /// Takes an entry without a stream or a holder. Returns true if it has acknowledged it.
   bool claim_entry(const ListedRange& entry);
   /// True if `entry` was certainly sent after every ordered message on this disk.
   bool is_ordered(const ListedRange& entry) const;
-  /// Replaces the request, except for its page number and RangeRequest::needs_inventory.
+  /// Replaces the request, except for its page number and RangeRequest::rescan_begin.
   void set_request(SequenceNumber begin, MessageId position, SequenceNumber end, bool is_ordered);
   /// Stages the message at the position, and advances the position.
   void store_message(const BufferedMessage& message);

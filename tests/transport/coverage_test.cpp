@@ -90,6 +90,13 @@ TEST(CoverageTest, AbsentRangeTakesItsBoundsFromItsNeighbors) {
   EXPECT_THAT(list_alarms(ranges), IsEmpty());
 }
 
+TEST(CoverageTest, BacklogThatHasLeftWithTheControllerIsUnverified) {
+  const std::vector ranges{make_range(7, 0, 5, 10, 14),
+                           make_range(7, 5, 8, 0, 0, RangeState::kElsewhere, kNoNode)};
+  EXPECT_THAT(list_states(ranges), ElementsAre(kUnverified, kComplete, kUnverified));
+  EXPECT_THAT(list_alarms(ranges), IsEmpty());
+}
+
 TEST(CoverageTest, EvictedMessagesAreLostOnlyIfTheirHolderIsKnown) {
   std::vector ranges{make_range(7, 50, 60, 10, 0, RangeState::kPending),
                      make_range(0, 0, 50, 0, 0, RangeState::kMissing)};

@@ -16,6 +16,12 @@ struct HolderTest : ReadingFixture {
       corrupt_record_at(kInboxControlRegion, position);
     }
   }
+  void queue_readings(std::size_t count) {
+    path.settings.is_reachable = false;
+    controller.send_messages(count);
+    run_for(5s);
+    path.settings.is_reachable = true;
+  }
   /// Leaves the flash as 0.1.0 and 0.2.0 wrote it before a first move: without any pump.
   void erase_recorded_pumps() {
     ASSERT_TRUE(FlashMessageStore(controller.disk.flash).save_pump_history({}));
@@ -63,7 +69,7 @@ TEST_F(HolderTest, SuccessorKeepsTheRefilledReadingsAtTheNextMove) {
   EXPECT_THAT(read_sorted_numbers(borrower), ElementsAre(20));
 }
 
-TEST_F(HolderTest, RestartDuringARefillCopiesAtMostTwoWindowsToTheNextPump) {
+TEST_F(HolderTest, RestartDuringARefillCopiesOnlyTheWindowToTheNextPump) {
   deliver_readings(500);
   revoke_pump(pump);
   move_controller(borrower);
@@ -74,7 +80,7 @@ TEST_F(HolderTest, RestartDuringARefillCopiesAtMostTwoWindowsToTheNextPump) {
   const std::size_t stored_count =
       read_sorted_numbers(borrower).size() + read_sorted_numbers(third_pump).size();
   EXPECT_GE(stored_count, 500U);
-  EXPECT_LE(stored_count, 500U + 2 * kMaxWindowSize);
+  EXPECT_LE(stored_count, 500U + kMaxWindowSize);
 }
 
 TEST_F(HolderTest, RefillOfARevokedPumpsReadingsLosesNoRequestId) {
@@ -179,11 +185,40 @@ TEST_F(HolderTest, CorruptLedgerIsRepairedFromThePumpHistory) {
   EXPECT_EQ(read_sorted_numbers(borrower).size() + count_lost_messages(borrower), 1500U);
 }
 
-TEST_F(HolderTest, ReadingsWhoseHolderTheLedgerHasDroppedAreCopiedUnderTheirIds) {
-  for (int loan_index = 0; loan_index < 70; ++loan_index) {
+TEST_F(HolderTest, ReadingsOfLoansThatOverflowTheLedgerStayWithTheirPumps) {
+  move_controller(third_pump);
+  deliver_readings(3);
+  for (int loan_index = 0; loan_index < 100; ++loan_index) {
+    lend_controller(2);
+    deliver_readings(1);
+  }
+  const MessageNumbers borrowed_numbers = read_sorted_numbers(borrower);
+  ASSERT_EQ(borrowed_numbers.size(), 200U);
+  controller.restart_node();
+  replace_disk(borrower);
+  replace_disk(third_pump);
+  run_for(1h);
+  EXPECT_EQ(read_sorted_numbers(pump).size(), 100U);
+  EXPECT_EQ(read_sorted_numbers(borrower), borrowed_numbers);
+  revoke_pump(borrower);
+  run_for(1h);
+  controller.restart_node();
+  move_controller(third_pump);
+  run_for(1h);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(3, 303));
+  EXPECT_EQ(read_sorted_numbers(third_pump), make_numbers(0, 3));
+  EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(third_pump), 0U);
+}
+
+// Version 0.2.0 kept only the last 8 moves. An earlier pump may be intact, or revoked or emptied.
+TEST_F(HolderTest, ReadingsWhoseHolderIsForgottenAreCopiedUnderTheirIds) {
+  for (int loan_index = 0; loan_index < 5; ++loan_index) {
     lend_controller(1);
     deliver_readings(1);
   }
+  corrupt_ledger_records(SIZE_MAX);
+  controller.restart_node();
+  run_for(10min);
   const std::vector<InboxMessage> copies = pump.read_messages(MessageKind::kUnordered);
   ASSERT_FALSE(copies.empty());
   EXPECT_EQ(copies[0].id, borrower.read_messages().at(0).id);
@@ -218,6 +253,84 @@ TEST_F(HolderTest, PumpClaimsItsMessagesOfALogWithoutARecordedPump) {
     EXPECT_THAT(list_alarms(*node), IsEmpty());
     EXPECT_EQ(count_covered_messages(*node, CoverageState::kElsewhere), 1500U);
   }
+}
+
+TEST_F(HolderTest, WrappedLogThatIsOlderThanTheLastReadingIsUnordered) {
+  const Disk early_copy = controller.disk;
+  lend_controller(1);
+  deliver_readings(1500);
+  queue_readings(2);
+  const Disk wrapped_disk = controller.disk;
+  for (const Disk& disk : {Disk{}, early_copy}) {
+    const Disk pump_backup = pump.disk;
+    replace_disk(controller, disk);
+    deliver_readings(2);
+    replace_disk(controller, wrapped_disk);
+    run_for(5min);
+    EXPECT_PRED1(is_strictly_increasing, pump.read_numbers());
+    EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), ElementsAre(1501, 1502));
+    replace_disk(pump, pump_backup);
+  }
+}
+
+TEST_F(HolderTest, RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered) {
+  deliver_readings(3);
+  const Disk backup = pump.disk;
+  for (const std::size_t count : {3, 1500}) {
+    controller.restart_node();
+    deliver_readings(count);
+  }
+  queue_readings(5);
+  controller.restart_node();
+  replace_disk(pump, backup);
+  run_for(10min);
+  EXPECT_EQ(controller.acknowledged.size(), 1511U);
+  EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
+}
+
+TEST_F(HolderTest, RefillFromALogThatBeginsInAnOfflineBootIsOrdered) {
+  deliver_readings(3);
+  const Disk backup = pump.disk;
+  path.settings.is_reachable = false;
+  controller.restart_node();
+  queue_readings(400);
+  controller.restart_node();
+  deliver_readings(1000);
+  controller.restart_node();
+  replace_disk(pump, backup);
+  run_for(10min);
+  EXPECT_GT(pump.read_numbers().size(), 1200U);
+  EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
+}
+
+TEST_F(HolderTest, ReturnAfterALoanWithoutAClockOriginIsOrdered) {
+  deliver_readings(1);
+  path.settings.latency = 2s;  // No handshake gives an origin.
+  move_controller(borrower);
+  controller.restart_node();
+  queue_readings(1000);
+  controller.restart_node();
+  run_for(1h);
+  queue_readings(1000);
+  controller.restart_node();
+  move_controller(pump);
+  run_for(1h);
+  EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
+  EXPECT_EQ(controller.acknowledged.size(), 2001U);
+}
+
+TEST_F(HolderTest, RevokedBorrowersReadingsAndNewOnesBothProgress) {
+  lend_controller(1000);
+  deliver_readings(1);
+  path.settings.latency = 1s;
+  revoke_pump(borrower);
+  // The outbox is never empty, and the transfer alone takes over a minute.
+  for (int second = 0; second < 240; ++second) {
+    controller.send_messages(1);
+    run_for(1s);
+    ASSERT_LT(controller.transport->get_queued_count(), 40U) << "second " << second;
+  }
+  EXPECT_EQ(pump.read_numbers(MessageKind::kUnordered), make_numbers(0, 1000));
 }
 
 TEST_F(HolderTest, FormerPumpAsksANewDiskForItsInventory) {

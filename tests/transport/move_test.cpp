@@ -62,7 +62,7 @@ TEST_F(MoveTest, EachPumpGetsAndIsRefilledWithOnlyItsOwnReadings) {
   EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(0, 1, 5, 6, 7));
 }
 
-TEST_F(MoveTest, EarlierBootsBacklogIsUnorderedIfTheLogHasEvictedThePumpsLastSeries) {
+TEST_F(MoveTest, ReadingsStayOrderedIfTheLogWrapsBeforeTheReturn) {
   deliver_readings(1);
   assign_pumps({{kControllerId, kNewPumpId}});
   controller.restart_node();
@@ -71,8 +71,7 @@ TEST_F(MoveTest, EarlierBootsBacklogIsUnorderedIfTheLogHasEvictedThePumpsLastSer
   controller.restart_node();
   assign_pumps({});
   deliver_readings(1);
-  EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(0, 2002));
-  EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), testing::ElementsAre(2001));
+  EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(0, 2001, 2002));
 }
 
 TEST_F(MoveTest, ControllerObeysOnlyItsCurrentPump) {

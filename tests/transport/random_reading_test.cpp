@@ -32,6 +32,13 @@ class ReadingCampaign : HolderTestbed {
     }
     if (draw_index(10) == 0 && fault_set == FaultSet::kAll) revoke_controller();
     stop_faults();
+    run_for(10min);
+    // No later restart or move then starts a session that would hide a missing reaction.
+    if (fault_set != FaultSet::kIntactDisks) {
+      if (draw_index(3) == 0) revoke_random_pump();
+      if (draw_index(6) == 0) replace_pump_disk(/*is_empty=*/draw_index(2) == 0);
+    }
+    stop_pump_faults();
     run_for(2h);
     check_pumps();
     check_progress(pumps, controller);
@@ -60,6 +67,7 @@ class ReadingCampaign : HolderTestbed {
         {kIntactController, [this] { back_up_pumps(); }},
         {kIntactController, [this] { replace_pump_disk(/*is_empty=*/true); }},
         {kIntactController, [this] { replace_pump_disk(/*is_empty=*/false); }},
+        {kIntactController, [this] { roll_back_during_refill(); }},
         {kIntactDisks, [this] { draw_pump().disk.pump_store.set_disk_full(draw_index(3) == 0); }},
         {kAll, [this] { controller_backup_ = copy_disk(controller.disk); }},
         {kAll, [this] { replace_controller_disk(); }},
@@ -146,6 +154,26 @@ class ReadingCampaign : HolderTestbed {
     if (draw_index(2) == 0) pumps[index]->transport->handle_restore();
   }
 
+  /// The image has the session's keys, so only the pump's answers reveal the rollback.
+  void roll_back_during_refill() {
+    Pump& node = **std::ranges::find(pumps, current_pump_id,
+                                     [](const Pump* each) { return each->identity.get_id(); });
+    has_lost_pump_disk_ = true;
+    replace_disk(node);
+    controller.restart_node();
+    run_for(1ms * draw_index(2000));
+    const Disk image = copy_disk(node.disk);
+    const std::size_t history_size = path.history.size();
+    const std::size_t page_count = 1 + draw_index(3);
+    const auto count_pages = [&] {
+      return static_cast<std::size_t>(std::count_if(
+          path.history.begin() + static_cast<std::ptrdiff_t>(history_size), path.history.end(),
+          [](const Datagram& sent) { return sent.has_type(SegmentType::kUpControl); }));
+    };
+    for (int step = 0; step < 100 && count_pages() < page_count; ++step) run_for(40ms);
+    replace_disk(node, image);
+  }
+
   void replace_controller_disk() {
     has_lost_controller_disk_ = true;
     swap_disks(controller, controller_backup_, /*is_empty=*/draw_index(3) == 0);
@@ -182,10 +210,15 @@ class ReadingCampaign : HolderTestbed {
 
   void stop_faults() {
     path.settings = {};
-    for (Pump* node : pumps) node->disk.pump_store.set_disk_full(false);
     controller.disk.flash.inject_io_errors(0, 0);
     // A scheduled power loss ends here, and with it an order that the flash has refused.
     if (has_flash_fault_) controller.restart_node();
+    stop_pump_faults();
+  }
+
+  /// A backup may be of a full disk.
+  void stop_pump_faults() {
+    for (Pump* node : pumps) node->disk.pump_store.set_disk_full(false);
     deliver_orders();
   }
 

@@ -193,6 +193,29 @@ TEST_F(ReportedCoverageTest, HighWaterMarkRaisesNoGapForAFlashFromBeforeALoan) {
   EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(borrower), 0U);
 }
 
+TEST_F(ReportedCoverageTest, CorruptReadingIsMissingUntilAnIntactBackupReturns) {
+  deliver_readings(3);
+  const Disk backup = controller.disk;
+  corrupt_record_at(kOutboxRegion, list_records(kOutboxRegion, RecordType::kOutboxMessage).at(1));
+  replace_disk(pump);
+  run_for(2min);
+  EXPECT_EQ(count_lost_messages(pump), 1U);
+  replace_disk(controller, backup);
+  run_for(1min);
+  EXPECT_EQ(count_lost_messages(pump), 0U);
+}
+
+TEST_F(ReportedCoverageTest, CorruptFirstReadingOfANewDiskIsLost) {
+  path.settings.is_reachable = false;
+  replace_disk(controller);
+  controller.send_messages(2);
+  corrupt_record_at(kOutboxRegion, list_records(kOutboxRegion, RecordType::kOutboxMessage).at(0));
+  controller.restart_node();
+  path.settings = {};
+  run_for(1min);
+  EXPECT_THAT(list_alarms(pump), ElementsAre(CoverageAlarm::kReadingsLost));
+}
+
 TEST_F(ReportedCoverageTest, ReadingsDestroyedBeforeAMoveMayBeAtThePreviousPump) {
   deliver_readings(1);
   controller.send_messages(1);

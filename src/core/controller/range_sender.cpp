@@ -8,6 +8,8 @@ namespace {
 constexpr unsigned kMaxRepeatCount = 3;
 /// A path that is slow this many more times is taken to be slow at all times.
 constexpr unsigned kMaxClockRetryCount = 2;
+/// How long an unordered range may delay a new message. Each interruption costs about two pages.
+constexpr Duration kUnorderedTimeSlice = 10s;
 
 }  // namespace
 
@@ -16,6 +18,8 @@ void RangeSender::start_session(const ResumePoint& resume_point) {
   highest_echo_ = 0;
   clock_retry_count_ = 0;
   window_.record_round_trip(context_.clock.get_time() - session_.get_last_send_time());
+  last_ordered_ = resume_point.id;
+  prioritize_backlog();
   start_page(outbox_.find_resume_sequence(resume_point));
 }
 
@@ -66,7 +70,8 @@ void RangeSender::follow_request(const RangeRequest& request, std::optional<Dura
   const std::size_t stored_count = follows_head ? request.position.sequence - head.sequence : 0;
   if (!outbox_.apply_request(context_.pump_id, request)) return session_.close_session();
   if (stored_count > 0) window_.record_progress(stored_count);
-  if (request.needs_inventory) return start_page({});
+  if (request.needs_rescan() && !has_backlog_priority())
+    return start_page(std::min(request.rescan_begin, request.position.sequence));
   if (!request.expects_message()) {
     const bool is_reconciled = request.position.sequence >= listed_end_;
     start_page(request.position.sequence);
@@ -76,7 +81,12 @@ void RangeSender::follow_request(const RangeRequest& request, std::optional<Dura
 
   const bool was_range_open = std::exchange(is_range_open_, true);
   request_ = request;
-  is_reconciled_ = request.end == kNoEnd;
+  is_reconciled_ = request.end == kNoEnd && !request.needs_rescan();
+  if (!was_range_open) range_opened_at_ = context_.clock.get_time();
+  if (is_preemption_due()) {
+    prioritize_backlog();
+    return start_page(request.position.sequence);
+  }
   // The pump would date the whole range by a page that may have waited, so it gets another.
   if (!was_range_open && is_page_only_clock_sample() && get_backlog_count() > 0 &&
       clock_retry_count_ < kMaxClockRetryCount &&
@@ -89,6 +99,16 @@ void RangeSender::follow_request(const RangeRequest& request, std::optional<Dura
   const std::size_t sent_count = follows_head && !is_lost ? early_count_ : 0;
   restart_window();
   for (std::size_t count = stored_count; count < sent_count; ++count) window_.record_send();
+}
+
+bool RangeSender::is_preemption_due() const {
+  return context_.pump_id == outbox_.get_pump_id() && !request_.is_ordered &&
+         get_head().sequence < outbox_.get_range().first_queued && outbox_.get_queued_count() > 0 &&
+         context_.clock.get_time() >= range_opened_at_ + kUnorderedTimeSlice;
+}
+
+void RangeSender::prioritize_backlog() {
+  if (context_.pump_id == outbox_.get_pump_id()) backlog_end_ = outbox_.get_range().end;
 }
 
 void RangeSender::start_page(SequenceNumber begin, bool is_rollback) {
@@ -169,11 +189,14 @@ bool RangeSender::is_page_only_clock_sample() const {
 void RangeSender::send_page(SegmentPriority priority) {
   UpControl control = source_.take_page_control();
   control.clock = sample_clock();
-  const std::size_t max_entry_bytes =
-      kMaxPayloadBytes - encode_up_control(control).size() - encode_inventory_page({}).size();
+  const std::size_t max_entry_bytes = kMaxPayloadBytes - encode_up_control(control).size() -
+                                      encode_inventory_page({.evicted_series_tag = 0}).size();
   InventoryPage& page =
       control.page.emplace(outbox_.list_page(context_.pump_id, page_begin_, max_entry_bytes));
   page.number = request_.page_number;
+  if (outbox_.has_evicted_series(last_ordered_))
+    page.evicted_series_tag = get_series_tag(last_ordered_.stream);
+  page.has_backlog = has_backlog_priority();
   page.is_resumed = page.number == 1 && page.begin > SequenceNumber{};
   for (InventoryEntry& entry : page.entries) {
     // The pump lowers the bound to its least delayed sample. The outbox could not, so it has none.

@@ -78,6 +78,12 @@ class RangeSender {
   bool record_answer(std::uint16_t echo, bool is_behind);
   /// Takes a request for the current page.
   void follow_request(const RangeRequest& request, std::optional<Duration> echo_age);
+  /// True while the queued messages go ahead of unordered ranges. See InventoryPage::has_backlog.
+  bool has_backlog_priority() const { return outbox_.get_range().first_queued < backlog_end_; }
+  /// True if the open range is unordered and has had its time, while other messages are queued.
+  bool is_preemption_due() const;
+  /// Gives the messages that are queued now priority, unless the session is secondary.
+  void prioritize_backlog();
   void start_page(SequenceNumber begin, bool is_rollback = false);
   void send_page(SegmentPriority priority);
   /// Sets the head, and whether messages may follow `page` without waiting for its answer.
@@ -95,9 +101,14 @@ class RangeSender {
 
   /// The pump's latest one if `is_range_open_`, and otherwise the one that is expected.
   RangeRequest request_;
+  /// ResumePoint::id of the session.
+  MessageId last_ordered_;
   SequenceNumber page_begin_{};
   /// The end of the log, if the current page has reached it. Otherwise kNoEnd.
   SequenceNumber listed_end_ = kNoEnd;
+  /// The end of the log at the last prioritize_backlog().
+  SequenceNumber backlog_end_{};
+  Instant range_opened_at_{};
   /// UpHeader::counter of the current page's first transmission.
   std::uint32_t page_counter_ = 0;
   std::uint32_t answer_count_ = 0;

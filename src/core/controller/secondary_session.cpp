@@ -29,7 +29,8 @@ void SecondarySession::handle_segment(NodeId origin, ByteView segment) {
   if (type == SegmentType::kReject) return session_.handle_reject(segment);
   if (type == SegmentType::kHelloReply) {
     // Only the whole inventory tells a former pump where its awaited messages have gone.
-    if (session_.handle_reply(segment)) ranges_.start_session({});
+    if (const auto offer = session_.handle_reply(segment))
+      ranges_.start_session({.id = offer->resume_point.id});
     return;
   }
   if (type != SegmentType::kDownControl || !session_.is_open() || !parse_down_header(segment))

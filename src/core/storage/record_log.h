@@ -80,9 +80,10 @@ enum class RecordType : std::uint8_t {
   kRequestTags = 12,
   kIdSums = 13,
   kHolderLedger = 14,
-  kBootOrigins = 15,
+  kSeriesHistory = 15,
+  kSpilledLedger = 17,
   kInboxTaggedMessage = 18,
-  /// Versions up to 0.3.0 have also written the types 16, 17, 19 and 20, which are ignored.
+  /// Versions up to 0.3.0 have also written the types 16, 19 and 20, which are ignored.
   kLast = 20,
 };
 

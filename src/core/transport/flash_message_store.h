@@ -88,6 +88,12 @@ class FlashMessageStore final : public MessageStore {
     return inbox_.read_ledger_record(kind);
   }
   bool save_ledger_record(LedgerKind kind, const LedgerRecord& record) override;
+  std::optional<SpilledLedger> read_spilled_ledger(std::uint64_t position) const override {
+    return outbox_.read_spilled_ledger(position);
+  }
+  bool append_spilled_ledger(const LedgerRecord& record) override {
+    return wipe_failed_appends() && outbox_.append_spilled_ledger(record);
+  }
 
   /// Increments the boot count. If the write fails, later boots do not count this one.
   void record_boot() { inbox_.record_boot(); }

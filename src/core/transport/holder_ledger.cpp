@@ -30,12 +30,42 @@ std::uint32_t read_distance(Reader& reader) {
   return distance;
 }
 
+template <typename Entries>
+Entries parse_entries(ByteView record) {
+  Reader reader(record.subspan(std::min(record.size(), sizeof(LedgerHeader))));
+  Entries entries;
+  PumpIds pump_ids;
+  SequenceNumber begin{};
+  while (reader.get_remaining_size() > 0 && !entries.full()) {
+    const std::size_t index = reader.read_u8();
+    if (index == pump_ids.size() && !pump_ids.full()) pump_ids.push_back(reader.read_node_id());
+    const SequenceNumber next_begin = begin + read_distance(reader);
+    if (index >= pump_ids.size() || next_begin < begin || !reader.is_valid()) break;
+    begin = next_begin;
+    entries.push_back({begin, pump_ids[index]});
+  }
+  return entries;
+}
+
+template <typename Entries>
+HolderLedger::Interval search_entries(const Entries& entries, SequenceNumber sequence) {
+  const auto* next = std::ranges::upper_bound(entries, sequence, {}, &Entries::value_type::begin);
+  return {next == entries.begin() ? kNoNode : (next - 1)->pump_id,
+          next == entries.end() ? kNoEnd : next->begin};
+}
+
 }  // namespace
 
 HolderLedger::HolderLedger(MessageStore& store, const RevocationLog& revocations,
                            NodeId provisioned_pump_id)
     : store_(store) {
-  if (const auto record = store.read_ledger_record(LedgerKind::kHolders)) parse_record(*record);
+  const auto record = store.read_ledger_record(LedgerKind::kHolders);
+  if (record) entries_ = parse_entries<decltype(entries_)>(*record);
+  for (auto spilled = store.read_spilled_ledger(SpilledLedger::kNewest); spilled;
+       spilled = store.read_spilled_ledger(spilled->previous_position)) {
+    add_spilled_pumps(parse_entries<SpilledEntries>(spilled->record));
+  }
+  has_changes_ = !record;  // An empty record shows later boots that no pump has answered yet.
   const SequenceNumber first_queued = store.get_outbox_range().first_queued;
   const std::optional<SequenceNumber> last_begin =
       empty() ? std::nullopt : std::optional((entries_.end() - 1)->begin);
@@ -49,61 +79,82 @@ HolderLedger::HolderLedger(MessageStore& store, const RevocationLog& revocations
     }
   }
   // The log has recorded no pump, and the identity may be a new one, so its holder is unknown.
-  if (empty() && history.empty() && first_queued > SequenceNumber{})
+  if (!record && history.empty() && first_queued > SequenceNumber{})
     assign_range(first_queued, kNoEnd, provisioned_pump_id);
 }
 
 HolderLedger::Interval HolderLedger::find_interval(SequenceNumber sequence) const {
-  const Entry* next = std::ranges::upper_bound(entries_, sequence, {}, &Entry::begin);
-  return {next == entries_.begin() ? kNoNode : (next - 1)->pump_id,
-          next == entries_.end() ? kNoEnd : next->begin};
+  Interval interval = search_entries(entries_, sequence);
+  if (interval.pump_id != kNoNode || spilled_pump_ids_.empty()) return interval;
+  // A dropped entry may have replaced a spilled one for an evicted message.
+  const SequenceNumber oldest = store_.get_outbox_range().oldest;
+  if (sequence < oldest) return {kNoNode, std::min(interval.end, oldest)};
+  for (std::uint64_t position = SpilledLedger::kNewest; interval.pump_id == kNoNode;) {
+    const auto spilled = store_.read_spilled_ledger(position);
+    if (!spilled) break;
+    position = spilled->previous_position;
+    const auto [pump_id, end] =
+        search_entries(parse_entries<SpilledEntries>(spilled->record), sequence);
+    interval = {pump_id, std::min(interval.end, end)};
+  }
+  return interval;
 }
 
 void HolderLedger::assign_range(SequenceNumber begin, SequenceNumber end, NodeId pump_id) {
   const Interval current = find_interval(begin);
   if (begin >= end || (current.pump_id == pump_id && current.end >= end)) return;
-  while (entries_.size() + 2 > entries_.capacity()) entries_.erase(entries_.begin());
-  const NodeId next_pump_id = find_interval(end).pump_id;
+  while (entries_.size() + 2 > entries_.capacity()) evict_oldest_entries();
+  const NodeId next_pump_id = search_entries(entries_, end).pump_id;
   for (Entry* entry = entries_.begin(); entry != entries_.end();) {
     entry = entry->begin >= begin && entry->begin <= end ? entries_.erase(entry) : entry + 1;
   }
-  if (find_interval(begin).pump_id != pump_id) insert_entry({begin, pump_id});
+  if (search_entries(entries_, begin).pump_id != pump_id) insert_entry({begin, pump_id});
   if (end != kNoEnd && next_pump_id != pump_id) insert_entry({end, next_pump_id});
   has_changes_ = true;
 }
 
 bool HolderLedger::save_changes() {
   while (has_changes_) {
-    if (const auto record = encode_record()) {
+    if (const auto record = encode_record(entries_)) {
       has_changes_ = !store_.save_ledger_record(LedgerKind::kHolders, *record);
       break;
     }
-    entries_.erase(entries_.begin());
+    evict_oldest_entries();
   }
   return !has_changes_;
 }
 
-void HolderLedger::parse_record(ByteView record) {
-  Reader reader(record);
-  reader.read_array<LedgerHeader>();
-  PumpIds pump_ids;
-  SequenceNumber begin{};
-  while (reader.get_remaining_size() > 0 && !entries_.full()) {
-    const std::size_t index = reader.read_u8();
-    if (index == pump_ids.size() && !pump_ids.full()) pump_ids.push_back(reader.read_node_id());
-    const SequenceNumber next_begin = begin + read_distance(reader);
-    if (index >= pump_ids.size() || next_begin < begin || !reader.is_valid()) break;
-    begin = next_begin;
-    entries_.push_back({begin, pump_ids[index]});
+void HolderLedger::evict_oldest_entries() {
+  static_assert(sizeof(LedgerHeader) + SpilledEntries::capacity() * EncodedEntry::capacity() <=
+                kMaxSpilledLedgerBytes);
+  std::size_t count = 1;
+  if (entries_[0].pump_id != kNoNode && entries_[1].begin > store_.get_outbox_range().oldest) {
+    SpilledEntries spilled{std::span(entries_).first(SpilledEntries::capacity())};
+    spilled[spilled.size() - 1].pump_id = kNoNode;
+    // A full outbox gains space only by settlements, which wait for this ledger. So a failure drops
+    // the entry.
+    if (const auto record = encode_record(spilled);
+        record && store_.append_spilled_ledger(*record)) {
+      add_spilled_pumps(spilled);
+      count = spilled.size() - 1;
+    }
+  }
+  for (; count > 0; --count) entries_.erase(entries_.begin());
+}
+
+void HolderLedger::add_spilled_pumps(const SpilledEntries& entries) {
+  for (const Entry& entry : entries) {
+    if (entry.pump_id != kNoNode && std::ranges::count(spilled_pump_ids_, entry.pump_id) == 0)
+      spilled_pump_ids_.push_back_evicting(entry.pump_id);
   }
 }
 
-std::optional<LedgerRecord> HolderLedger::encode_record() const {
+std::optional<LedgerRecord> HolderLedger::encode_record(std::span<const Entry> entries) const {
   LedgerRecord record(LedgerHeader{});
   Writer writer(record);
   PumpIds pump_ids;
   SequenceNumber previous_begin{};
-  for (const auto& [begin, pump_id] : entries_) {
+  for (const auto& [begin, pump_id] : entries) {
     const NodeId* known_id = std::ranges::find(pump_ids, pump_id);
     EncodedEntry bytes;
     bytes.push_back(static_cast<std::uint8_t>(known_id - pump_ids.begin()));

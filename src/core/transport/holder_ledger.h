@@ -9,7 +9,8 @@
 namespace fieldmesh {
 
 /// It outlives the messages, so that a pump can tell its own losses from loans. A change takes
-/// effect at once, and is durable after save_changes(). A full record drops its oldest entries.
+/// effect at once, and is durable after save_changes(). If its record is full, the oldest
+/// entries are dropped, or spilled to the outbox if that still has their messages.
 class HolderLedger {
  public:
   struct Interval {
@@ -27,10 +28,12 @@ class HolderLedger {
   /// Returns the interval that contains `sequence`.
   Interval find_interval(SequenceNumber sequence) const;
   bool has_holder(NodeId pump_id) const {
-    return std::ranges::count(entries_, pump_id, &Entry::pump_id) > 0;
+    return std::ranges::count(entries_, pump_id, &Entry::pump_id) > 0 ||
+           std::ranges::count(spilled_pump_ids_, pump_id) > 0;
   }
   /// Calls `visitor` with the pump of each interval.
   void visit_holders(auto visitor) const {
+    for (const NodeId pump_id : spilled_pump_ids_) visitor(pump_id);
     for (const Entry& entry : entries_) visitor(entry.pump_id);
   }
 
@@ -44,14 +47,19 @@ class HolderLedger {
     NodeId pump_id{};
   };
 
-  void parse_record(ByteView record);
-  /// Returns nullopt if the entries do not fit.
-  std::optional<LedgerRecord> encode_record() const;
+  /// The last one only ends its predecessor.
+  using SpilledEntries = StaticVector<Entry, 25>;
+
+  /// Returns nullopt if `entries` do not fit.
+  std::optional<LedgerRecord> encode_record(std::span<const Entry> entries) const;
+  void evict_oldest_entries();
+  void add_spilled_pumps(const SpilledEntries& entries);
   void insert_entry(Entry entry);
 
   MessageStore& store_;
   /// Ordered by `begin`. An encoded entry takes at least 2 bytes.
   StaticVector<Entry, LedgerRecord::capacity() / 2> entries_;
+  StaticVector<NodeId, kMaxPumpCount> spilled_pump_ids_;
   bool has_changes_ = false;
 };
 

@@ -9,9 +9,11 @@ Payload encode_inventory_page(const InventoryPage& page) {
   Writer writer(bytes);
   writer.write_u16(page.number)
       .write_u32(to_underlying(page.begin))
-      .write_u8(pack_flags({page.is_resumed, page.is_last, page.is_secondary,
-                            page.has_earlier_session, page.accepts_receipt}))
+      .write_u8(
+          pack_flags({page.is_resumed, page.is_last, page.is_secondary, page.has_earlier_session,
+                      page.accepts_receipt, page.has_backlog, page.evicted_series_tag.has_value()}))
       .write_u8(static_cast<std::uint8_t>(page.entries.size()));
+  if (page.evicted_series_tag) writer.write_u32(*page.evicted_series_tag);
   for (const InventoryEntry& entry : page.entries) {
     const bool has_stream = entry.stream != kUnknownStream;
     writer.write_u8(pack_flags({has_stream, entry.is_queued, entry.is_running_boot, entry.is_open}))
@@ -27,9 +29,12 @@ Payload encode_inventory_page(const InventoryPage& page) {
 
 std::optional<InventoryPage> read_inventory_page(Reader& reader) {
   InventoryPage page{reader.read_u16(), SequenceNumber{reader.read_u32()}};
-  unpack_flags(reader.read_u8(), {&page.is_resumed, &page.is_last, &page.is_secondary,
-                                  &page.has_earlier_session, &page.accepts_receipt});
+  bool has_evicted_series = false;
+  unpack_flags(reader.read_u8(),
+               {&page.is_resumed, &page.is_last, &page.is_secondary, &page.has_earlier_session,
+                &page.accepts_receipt, &page.has_backlog, &has_evicted_series});
   const std::size_t entry_count = reader.read_u8();
+  if (has_evicted_series) page.evicted_series_tag = reader.read_u32();
   if (entry_count > page.entries.capacity()) return std::nullopt;
   while (page.entries.size() < entry_count) {
     InventoryEntry entry;
@@ -53,22 +58,22 @@ std::optional<InventoryPage> read_inventory_page(Reader& reader) {
   return page;
 }
 
-ByteBuffer<23> encode_range_request(const RangeRequest& request) {
-  ByteBuffer<23> bytes;
+ByteBuffer<27> encode_range_request(const RangeRequest& request) {
+  ByteBuffer<27> bytes;
   Writer(bytes)
       .write_u16(request.page_number)
       .write_u32(to_underlying(request.begin))
       .write_bytes(encode_message_id(request.position))
       .write_u32(to_underlying(request.end))
-      .write_u8(pack_flags({request.is_ordered, request.needs_inventory}));
+      .write_u8(request.is_ordered)
+      .write_u32(to_underlying(request.rescan_begin));
   return bytes;
 }
 
 RangeRequest read_range_request(Reader& reader) {
-  RangeRequest request{reader.read_u16(), SequenceNumber{reader.read_u32()},
-                       read_message_id(reader), SequenceNumber{reader.read_u32()}};
-  unpack_flags(reader.read_u8(), {&request.is_ordered, &request.needs_inventory});
-  return request;
+  return {reader.read_u16(),       SequenceNumber{reader.read_u32()},
+          read_message_id(reader), SequenceNumber{reader.read_u32()},
+          reader.read_u8() != 0,   SequenceNumber{reader.read_u32()}};
 }
 
 }  // namespace fieldmesh

@@ -46,6 +46,11 @@ struct InventoryPage {
   bool has_earlier_session = false;
   /// No message waits for the answer, so a receipt can give it, which is cheaper.
   bool accepts_receipt = false;
+  /// Queued messages are due, so the pump defers the ranges that it would store as unordered.
+  bool has_backlog = false;
+  /// get_series_tag() of ResumePoint::id, if Outbox::has_evicted_series(). Every other series in
+  /// the log is then later.
+  std::optional<std::uint32_t> evicted_series_tag;
   StaticVector<InventoryEntry, 12> entries;
 
   SequenceNumber get_end() const { return entries.empty() ? begin : (entries.end() - 1)->end; }
@@ -55,7 +60,8 @@ Payload encode_inventory_page(const InventoryPage& page);
 /// Returns nullopt if the page is malformed. The caller checks that `reader` has had enough bytes.
 [[nodiscard]] std::optional<InventoryPage> read_inventory_page(Reader& reader);
 
-/// A pump's durable progress through a controller's log. It needs nothing before `position`.
+/// A pump's durable progress through a controller's log. Except for `rescan_begin`, it needs
+/// nothing before `position`.
 struct RangeRequest {
   /// The last InventoryPage that the pump has handled.
   std::uint16_t page_number = 0;
@@ -67,22 +73,25 @@ struct RangeRequest {
   SequenceNumber end{};
   /// Otherwise the messages from `begin` on are stored as MessageKind::kUnordered.
   bool is_ordered = false;
-  /// The pump has become responsible for earlier messages, and needs the page that begins at 0.
-  bool needs_inventory = false;
+  /// The pump has deferred earlier messages, or has become responsible for them, and needs the page
+  /// that begins here.
+  SequenceNumber rescan_begin = kNoEnd;
 
+  bool needs_rescan() const { return rescan_begin != kNoEnd; }
   bool expects_message() const { return position.sequence < end; }
   bool operator==(const RangeRequest&) const = default;
 };
 
-ByteBuffer<23> encode_range_request(const RangeRequest& request);
+ByteBuffer<27> encode_range_request(const RangeRequest& request);
 RangeRequest read_range_request(Reader& reader);
 
 /// Lets a session's first page begin at `id`, if the log has that message and has evicted all those
 /// before `absent_end`. The pump then has every earlier message of the log.
 struct ResumePoint {
-  /// Zero if the pump needs the whole inventory.
+  /// The pump's last ordered message, or zero.
   MessageId id;
-  SequenceNumber absent_end{};
+  /// kNoEnd if the pump needs the whole inventory.
+  SequenceNumber absent_end = kNoEnd;
 };
 
 }  // namespace fieldmesh

@@ -65,9 +65,20 @@ inline void move_last_mark(InboxMarks& marks, MessageId position) {
 
 /// Opaque to the store; empty on a new disk.
 using ValveRecord = ByteBuffer<24>;
-/// Opaque to the store. See HolderLedger and BootOrigins.
+/// Opaque to the store. See HolderLedger and SeriesHistory.
 using LedgerRecord = ByteBuffer<250>;
-enum class LedgerKind : std::uint8_t { kHolders, kOrigins };
+enum class LedgerKind : std::uint8_t { kHolders, kSeries };
+
+/// Old entries of the HolderLedger, which the outbox keeps as long as its earlier messages.
+struct SpilledLedger {
+  static constexpr std::uint64_t kNewest = UINT64_MAX;
+
+  /// That of the record before this one.
+  std::uint64_t previous_position = 0;
+  LedgerRecord record;
+};
+inline constexpr std::size_t kMaxSpilledLedgerBytes =
+    LedgerRecord::capacity() - sizeof(std::uint64_t);
 
 /// Unless stated otherwise, a write is atomic and is durable when it returns. A write that returns
 /// false or an error leaves the state that the other methods report unchanged.
@@ -130,6 +141,11 @@ class MessageStore {
   virtual std::optional<LedgerRecord> read_ledger_record(LedgerKind kind) const = 0;
   /// After a failure, read_ledger_record() returns either record.
   [[nodiscard]] virtual bool save_ledger_record(LedgerKind kind, const LedgerRecord& record) = 0;
+  /// `position` is SpilledLedger::kNewest or a `previous_position`. Returns nullopt if that record
+  /// is evicted or corrupt.
+  virtual std::optional<SpilledLedger> read_spilled_ledger(std::uint64_t position) const = 0;
+  /// `record` has at most kMaxSpilledLedgerBytes. Fails if the outbox is full.
+  [[nodiscard]] virtual bool append_spilled_ledger(const LedgerRecord& record) = 0;
 
   virtual const PumpHistory& get_pump_history() const = 0;
   [[nodiscard]] virtual bool save_pump_history(const PumpHistory& history) = 0;

@@ -17,7 +17,7 @@ Outbox::Outbox(const TransportContext& context, MessageStore& store)
     : context_(context),
       store_(store),
       stream_(generate_series(context)),
-      boot_id_(static_cast<std::uint32_t>(to_underlying(stream_) >> kStreamIndexBitCount)),
+      boot_id_(get_series_tag(stream_)),
       end_at_boot_(store.get_outbox_range().end),
       ledger_(store, context.revocations, context.identity.pump_id) {
   std::ignore = ledger_.save_changes();  // The first settlement tries again.
@@ -35,11 +35,11 @@ tl::expected<MessageId, SendError> Outbox::append_message(MessageKind kind, Byte
   const auto id = store_.append_outbox(stream_, kind, payload, time);
   if (id) {
     if (std::exchange(last_append_time_, now) != now) fresh_begin_ = id->sequence;
-    stored_origin_ = clock_origin_;
+    if (!std::exchange(stored_origin_, clock_origin_)) record_previous_series(*id);
     if (clock_origin_ != PumpTime{}) {
       dated_begin_ = std::min(dated_begin_, id->sequence);
       // An anchor dates the earlier messages of its own stream.
-      if (is_first_stream_) origins_.erase_origin(end_at_boot_);
+      if (is_first_stream_) history_.erase_origin(end_at_boot_);
     }
   } else if (id.error() != SendError::kOutboxFull) {
     // The write may have reached the flash, or a backup of it, so its number has been used.
@@ -51,6 +51,12 @@ tl::expected<MessageId, SendError> Outbox::append_message(MessageKind kind, Byte
 MessageState Outbox::get_message_state(MessageId id) const {
   const auto message = store_.read_outbox(id.sequence);
   return message && message->id == id ? message->state : MessageState::kUnknown;
+}
+
+void Outbox::record_previous_series(MessageId id) {
+  const auto previous = store_.read_outbox(SequenceNumber{to_underlying(id.sequence) - 1});
+  if (previous && !is_same_series(previous->id.stream, id.stream))
+    history_.record_series(previous->id.stream);
 }
 
 SequenceNumber Outbox::find_resume_sequence(const ResumePoint& point) const {
@@ -108,19 +114,13 @@ bool Outbox::apply_request(NodeId pump_id, const RangeRequest& request) {
   const MessageId position = request.position;
   const SequenceNumber first_queued = get_range().first_queued;
   if (pump_id != get_pump_id()) return true;  // A former pump gets only its own messages.
-  const SequenceNumber previous_position = std::exchange(pump_position_, position.sequence);
+  pump_position_ = position.sequence;
   is_refilling_ = request.expects_message() && position.sequence < first_queued &&
                   ledger_.find_interval(position.sequence).pump_id == pump_id;
   if (ledger_.empty()) ledger_.assign_range({}, kNoEnd, pump_id);
   // Queued messages are assigned in advance, so that their receipts cause no write of the ledger.
   ledger_.assign_range(
       request.begin, position.sequence >= first_queued ? request.end : position.sequence, pump_id);
-  // The transfer of a revoked pump's messages changes the ledger with each receipt.
-  if (position.sequence < first_queued && request.expects_message() &&
-      to_underlying(position.sequence) / kMaxWindowSize ==
-          to_underlying(previous_position) / kMaxWindowSize) {
-    return true;
-  }
   const bool is_ledger_saved = ledger_.save_changes();
   const MessageState state =
       request.is_ordered ? MessageState::kAcknowledged : MessageState::kUnordered;
@@ -163,14 +163,14 @@ TimeAnchor Outbox::get_message_time(MessageId id) const {
   if (!time) return {};
   if (is_of_this_boot(id.sequence)) return {time->uptime, clock_origin_};
   return {time->uptime,
-          time->origin != PumpTime{} ? time->origin : origins_.find_origin(id.sequence)};
+          time->origin != PumpTime{} ? time->origin : history_.find_origin(id.sequence)};
 }
 
 void Outbox::set_clock_origin(PumpTime origin) {
   const SequenceNumber end = store_.get_outbox_range().end;
   // The boot may end before another message stores the origin.
   if (std::exchange(clock_origin_, origin) != origin && end_at_boot_ < end && end <= dated_begin_)
-    origins_.record_origin(end_at_boot_, end, origin);
+    history_.record_origin(end_at_boot_, end, origin);
 }
 
 NodeId Outbox::get_recorded_pump() const {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/transport/boot_origins.h"
 #include "core/transport/holder_ledger.h"
+#include "core/transport/series_history.h"
 #include "core/transport/transport_context.h"
 
 namespace fieldmesh {
@@ -27,6 +27,10 @@ class Outbox {
 
   /// Returns the sequence number at which a session's first page may begin.
   SequenceNumber find_resume_sequence(const ResumePoint& point) const;
+  /// True if `id` is before the log, and the log has had its series.
+  bool has_evicted_series(MessageId id) const {
+    return id.sequence < get_range().oldest && history_.contains_series(id.stream);
+  }
   /// Returns as many entries from `begin` on as take `max_entry_bytes`, for `pump_id`.
   InventoryPage list_page(NodeId pump_id, SequenceNumber begin, std::size_t max_entry_bytes) const;
   /// Records what `request` acknowledges. Returns false if a queued message before its position
@@ -64,6 +68,8 @@ class Outbox {
 
  private:
   void start_stream(StreamId stream);
+  /// `id` is the first message of its stream.
+  void record_previous_series(MessageId id);
   /// Returns the entry that begins at `begin`, which is at most the end of the log.
   InventoryEntry make_entry(NodeId pump_id, SequenceNumber begin) const;
   TimeAnchor get_message_time(MessageId id) const;
@@ -79,7 +85,7 @@ class Outbox {
   std::uint32_t boot_id_;
   SequenceNumber end_at_boot_;
   HolderLedger ledger_;
-  BootOrigins origins_{store_};
+  SeriesHistory history_{store_};
   SequenceNumber pump_position_{};
   bool is_refilling_ = false;
   Uptime last_append_time_{};

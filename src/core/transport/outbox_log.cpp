@@ -185,6 +185,21 @@ bool OutboxLog::settle_message(MessageState state) {
   return append_record(record).has_value();
 }
 
+std::optional<SpilledLedger> OutboxLog::read_spilled_ledger(LogPosition position) const {
+  const auto record = log_.read_record(std::min(position, spilled_position_));
+  if (!record || record->type != RecordType::kSpilledLedger) return std::nullopt;
+  Reader reader(record->payload);
+  const LogPosition previous_position = reader.read_u64();
+  if (previous_position >= record->position) return std::nullopt;
+  return SpilledLedger{previous_position, reader.read_buffer<LedgerRecord>()};
+}
+
+bool OutboxLog::append_spilled_ledger(const LedgerRecord& ledger) {
+  Record record{.type = RecordType::kSpilledLedger};
+  Writer(record.payload).write_u64(spilled_position_).write_bytes(ledger);
+  return has_unreserved_space(record.payload.size()) && append_record(record);
+}
+
 bool OutboxLog::has_unreserved_space(std::size_t payload_bytes) const {
   const bool opens_page = get_append_position(log_.get_end(), payload_bytes) != log_.get_end();
   return log_.get_free_page_count() >= kReservedPageCount + (opens_page ? 1 : 0);
@@ -220,6 +235,8 @@ void OutboxLog::index_record(const Record& record) {
     settlement_end_ = decode_settlement(record).sequence + 1;
     range_.first_queued = std::max(range_.first_queued, settlement_end_);
     range_.end = std::max(range_.end, range_.first_queued);
+  } else if (record.type == RecordType::kSpilledLedger) {
+    spilled_position_ = record.position;
   }
   update_summary();
 }

@@ -27,6 +27,8 @@ class OutboxLog {
   /// True if a valve report with `tag` is still held. It scans the flash.
   bool has_request_tag(RequestTag tag, ReportTagParser parse_tag) const;
   [[nodiscard]] bool settle_message(MessageState state);
+  std::optional<SpilledLedger> read_spilled_ledger(LogPosition position) const;
+  [[nodiscard]] bool append_spilled_ledger(const LedgerRecord& ledger);
   [[nodiscard]] bool wipe_failed_append() { return log_.wipe_failed_append(); }
   bool step_maintenance() { return log_.step_maintenance(); }
 
@@ -69,6 +71,8 @@ class OutboxLog {
   std::uint32_t last_indexed_page_;
   /// Just after the message of the last settlement record.
   SequenceNumber settlement_end_{};
+  /// That of the newest SpilledLedger, or 0.
+  LogPosition spilled_position_ = 0;
   /// Around the last number that a search has missed, so that a gap of any length costs one scan.
   mutable Gap gap_;
 };

@@ -16,6 +16,11 @@ constexpr StreamId get_series(StreamId stream) {
   return StreamId{to_underlying(stream) >> kStreamIndexBitCount << kStreamIndexBitCount};
 }
 
+/// 32 random bits of the series. It is never 0 for one that this version has started.
+constexpr std::uint32_t get_series_tag(StreamId stream) {
+  return static_cast<std::uint32_t>(to_underlying(stream) >> kStreamIndexBitCount);
+}
+
 constexpr bool is_same_series(StreamId left, StreamId right) {
   return get_series(left) == get_series(right);
 }

@@ -1,14 +1,18 @@
-// The clock origins of the boots whose messages were all appended before the origin was known.
+// What a controller knows about its past series beyond what their messages state.
 #pragma once
 
 #include "core/transport/message_store.h"
 
 namespace fieldmesh {
 
-/// A failed write loses only send times, so it is not reported.
-class BootOrigins {
+/// A failed write loses only an order or a send time, so it is not reported.
+class SeriesHistory {
  public:
-  explicit BootOrigins(MessageStore& store);
+  explicit SeriesHistory(MessageStore& store);
+
+  /// This log has had messages of the series of `stream`.
+  void record_series(StreamId stream);
+  bool contains_series(StreamId stream) const;
 
   /// The messages in [begin, end) are from one boot, and were appended before it knew `origin`.
   void record_origin(SequenceNumber begin, SequenceNumber end, PumpTime origin);
@@ -24,8 +28,11 @@ class BootOrigins {
     PumpTime origin{};
   };
 
+  void save_record();
+
   MessageStore& store_;
-  /// Oldest first.
+  /// Both are oldest first.
+  StaticVector<std::uint32_t, 8> series_tags_;
   StaticVector<BootOrigin, 16> origins_;
 };
 
