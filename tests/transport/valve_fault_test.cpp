@@ -23,6 +23,31 @@ class ValveCampaign : Testbed {
   }
 
   void run_campaign() {
+    run_random_actions(100);
+    check_end_of_faults();
+  }
+
+  /// Ends with a close that a fault strands, which random actions seldom leave as the last command.
+  void run_stranded_close_campaign() {
+    run_random_actions(15);
+    oracle_.start_trace_line() << "strand a close";
+    path.settings.is_reachable = false;
+    submit_request(resume_node(get_current_pump()),
+                   requests_.emplace_back(ClientRequest{kCloseCommand}));
+    const std::size_t fault = draw_index(4);
+    if (fault == 0) get_current_pump().restart_node();
+    if (fault == 1) replace_pump_disk(get_current_pump(), {});
+    if (fault == 2) restore_pump_disk(get_current_pump());
+    if (fault == 3) move_controller();
+    check_end_of_faults();
+  }
+
+  const ValveOracle& get_oracle() const { return oracle_; }
+
+ private:
+  using Action = std::pair<std::string_view, std::function<void()>>;
+
+  void run_random_actions(int step_count) {
     const std::vector<Action> actions = make_actions();
     std::vector<double> weights(actions.size());
     // With only a few kinds of fault, their rare combinations occur.
@@ -33,21 +58,19 @@ class ValveCampaign : Testbed {
     weights[1] = weights[2] = 5;
     weights[3] = weights[4] = std::array{0, 1, 5}[draw_index(3)];
     std::discrete_distribution<std::size_t> distribution(weights.begin(), weights.end());
-    for (int step = 0; step < 100 && !testing::Test::HasFailure(); ++step) {
+    for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
       const auto& [name, run_action] = actions[distribution(environment.random)];
       oracle_.start_trace_line() << name;
       run_action();
       run_steps(draw_duration(std::array<Duration, 4>{200ms, 500ms, 2s, 20s}[draw_index(4)]));
     }
+  }
+
+  void check_end_of_faults() {
     stop_faults();
     run_steps(10min, 10s);
     if (!testing::Test::HasFailure()) check_recovery();
   }
-
-  const ValveOracle& get_oracle() const { return oracle_; }
-
- private:
-  using Action = std::pair<std::string_view, std::function<void()>>;
 
   std::vector<Action> make_actions() {
     return {
@@ -315,12 +338,25 @@ class ValveCampaign : Testbed {
   std::map<PumpTestNode*, Disk> pump_backups_;
 };
 
+constexpr std::uint64_t kValveSeedCount = 200;
+
+std::uint64_t get_first_seed() {
+  return GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kValveSeedCount
+                                 : 0;
+}
+
+TEST(ValveFaultTest, CloseSurvivesALostPumpDiskOrAMove) {
+  for (std::uint64_t seed = get_first_seed(); seed < get_first_seed() + kValveSeedCount; ++seed) {
+    ValveCampaign campaign(seed);
+    campaign.run_stranded_close_campaign();
+    ASSERT_FALSE(HasFailure()) << "seed " << seed << campaign.get_oracle().get_trace();
+  }
+}
+
 TEST(ValveFaultTest, InvariantsHoldUnderRandomFaults) {
-  constexpr std::uint64_t kSeedCount = 200;
-  const std::uint64_t first_seed =
-      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kSeedCount : 0;
+  const std::uint64_t first_seed = get_first_seed();
   std::map<ValveOutcome, unsigned> outcome_counts;
-  for (std::uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
+  for (std::uint64_t seed = first_seed; seed < first_seed + kValveSeedCount; ++seed) {
     ValveCampaign campaign(seed);
     campaign.run_campaign();
     ASSERT_FALSE(HasFailure()) << "seed " << seed << campaign.get_oracle().get_trace();
@@ -328,7 +364,7 @@ TEST(ValveFaultTest, InvariantsHoldUnderRandomFaults) {
       outcome_counts[outcome] += count;
   }
   // The faults must leave enough commands running, and reach each way for one to end.
-  EXPECT_GT(outcome_counts[ValveOutcome::kApplied], 3 * kSeedCount);
+  EXPECT_GT(outcome_counts[ValveOutcome::kApplied], 3 * kValveSeedCount);
   for (const ValveOutcome outcome :
        {ValveOutcome::kExpired, ValveOutcome::kRefused, ValveOutcome::kElapsed,
         ValveOutcome::kInterrupted, ValveOutcome::kAbandoned, ValveOutcome::kCancelled,
