@@ -21,6 +21,7 @@ each start it would have left the clock behind for good, so the step is now at m
 **Cost.** One commit at each start of a pump, and one small file on a controller. Printed cursors have 15 digits from the first reading on. `prune` with a cursor of the
 socket now always needs its boot, or a read on that connection.
 
-The metric `received_messages_total` was the last cursor, which a restore lowers. It now counts from the daemon's start.
+The metric `received_messages_total` was the last cursor, which a restore lowers. It now counts from the last loss of the disk. Counting from the daemon's start was tried first. It needs no detection, but it broke the
+clients that expect the total to survive a restart. After a rollback to an image, a scrape between the confirmation of the pump and the first refill still sees a lower total.
 
 **Tests.** `tests/blackbox/test_station_cursors.py` and `ReadingCursorTest`.

@@ -249,7 +249,8 @@ Result<AuthorityStore> AuthorityStore::open_directory(const fs::path& directory)
 }
 
 Result<> AuthorityStore::save_state() {
-  state_.changed_at = get_calendar_time();
+  if (read_file(path_).value_or("") != format_state(state_))
+    state_.changed_at = get_calendar_time();
   return write_file_atomically(path_, format_state(state_), {.mode = kSecretFileMode});
 }
 

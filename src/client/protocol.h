@@ -139,8 +139,6 @@ struct Status {
   std::size_t required_witness_count = 0;
   /// The pump has recognised a restore at its start.
   bool is_restored = false;
-  /// The messages that the inbox has taken since the daemon started.
-  std::uint64_t received_message_count = 0;
 };
 
 inline constexpr std::string_view kMissingOrdersNotice =

@@ -259,7 +259,6 @@ void to_json(Json& json, const Status& status) {
           {"witness_count", status.witness_count},
           {"required_witness_count", status.required_witness_count},
           {"restored", status.is_restored},
-          {"received_message_count", status.received_message_count},
           {"neighbor_count", status.neighbor_count},
           {"routes", status.routes},
           {"queued_packet_count", status.queued_packet_count},
@@ -291,8 +290,7 @@ void from_json(const Json& json, Status& status) {
             .are_revocations_unconfirmed = json.value("revocations_unconfirmed", false),
             .witness_count = json.value("witness_count", std::size_t{0}),
             .required_witness_count = json.value("required_witness_count", std::size_t{0}),
-            .is_restored = json.value("restored", false),
-            .received_message_count = json.value("received_message_count", std::uint64_t{0})};
+            .is_restored = json.value("restored", false)};
   if (const Json& pump = json.at("pump"); !pump.is_null()) status.pump = pump.get<NodeId>();
   if (const Json& key = json.at("key_id"); !key.is_null()) status.key_id = parse_key_id(key);
   if (const Json& error = json.at("storage_error"); !error.is_null()) {

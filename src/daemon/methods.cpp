@@ -34,8 +34,6 @@ client::Status get_status(NodeHost& host, const Request& request) {
                         .witness_count = quarantine.witness_count,
                         .required_witness_count = quarantine.required_witness_count};
   status.is_restored = host.get_role().has_detected_restore();
-  status.received_message_count =
-      to_underlying(node.last_inbox_cursor) - to_underlying(host.get_boots().back().initial_cursor);
   status.pump = host.get_role().get_pump_id();
   if (mesh.key_commitment) status.key_id = take_prefix<client::KeyId>(*mesh.key_commitment);
   for (const RouteStatus& route : mesh.routes) {

@@ -223,7 +223,7 @@ def test_pruning_needs_no_free_space(local_mesh, station, disk):
 
 
 def test_pump_resumes_when_a_reader_has_used_the_free_space(local_mesh, station, disk):
-    disk.set_capacity(42 * MIB)
+    disk.set_capacity((42 + 16) * MIB)  # station.reserve has 16 MiB.
     with open_reader(station):
         queue_messages(local_mesh, 700)
         local_mesh.connect_client(RELAY).send_message(b"held")

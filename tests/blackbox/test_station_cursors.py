@@ -430,6 +430,10 @@ def test_message_counter_starts_at_zero_after_a_restore(station, tmp_path):
     station.deliver_readings(b"lost")
     station.start_server()
     assert read_counter() == 2
+    station.mesh.stop_node(PUMP)
+    station.mesh.start_nodes(PUMP)
+    station.deliver_readings(b"after a restart")
+    assert read_counter() == 3
     station.mesh.stop_node(RELAY)
     restore_pump(station, tmp_path / "backup", "restored database")
     assert read_counter() == 0

@@ -37,11 +37,24 @@ void add_node_metrics(const client::Status& node, MetricWriter& writer) {
   writer.add_metric("neighbors", "The pump's radio neighbours.", node.neighbor_count);
   writer.add_metric("queued_packets", "Packets waiting for the radio.", node.queued_packet_count);
   writer.add_metric("queued_commands", "Unacknowledged commands.", node.queued_message_count);
-  writer.add_metric("received_messages_total",
-                    "Readings and valve reports stored since fieldmeshd started.",
-                    node.received_message_count);
   writer.start_family("dropped_frames_total", "Frames dropped since fieldmeshd started.");
   for (const auto& [reason, count] : node.drop_counts) writer.add_sample("reason", reason, count);
+}
+
+/// They start again at 0 when the pump learns that it has lost its disk. A lower value that did not
+/// would be counted a second time.
+void add_stored_counters(const Health& health, MetricWriter& writer) {
+  // The disk may be an image, which no controller has revealed yet.
+  if (health.node && health.node->is_quarantined && !health.node->is_restored) return;
+  const ReadingLosses& losses = health.losses;
+  writer.add_metric("lost_messages_total", "Messages that could not be refilled.", losses.lost_count);
+  writer.add_metric("recovered_messages_total", "Lost messages that have arrived after all.",
+                    losses.recovered_count);
+  if (!health.node) return;
+  const InboxCursor last = std::max(health.node->last_inbox_cursor, losses.last_kept_cursor);
+  writer.add_metric("received_messages_total",
+                    "Readings and valve reports stored since the last loss of the disk.",
+                    to_underlying(last) - to_underlying(losses.last_kept_cursor));
 }
 
 void add_controller_metrics(const ControllerTable& table, WallTime now, MetricWriter& writer) {
@@ -73,10 +86,7 @@ std::string format_metrics(const Health& health) {
   if (health.available_bytes) {
     writer.add_metric("refill_backlog_messages", "Messages that controllers have yet to refill.",
                       count_refill_backlog(health.losses));
-    writer.add_metric("lost_messages_total", "Messages that could not be refilled.",
-                      health.losses.lost_count);
-    writer.add_metric("recovered_messages_total", "Lost messages that have arrived after all.",
-                      health.losses.recovered_count);
+    add_stored_counters(health, writer);
     writer.add_metric("database_bytes", "Size of the station database.", health.database_bytes);
     writer.add_metric("available_bytes", "Space for new readings.", *health.available_bytes);
   }

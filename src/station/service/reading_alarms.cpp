@@ -32,6 +32,7 @@ ReadingLosses load_reading_losses(const Database& database, WallTime now) {
     losses.lost_count = totals.get_integer<std::size_t>(0);
     losses.recovered_count = totals.get_integer<std::size_t>(1);
   }
+  if (const auto loss = load_disk_loss(database)) losses.last_kept_cursor = loss->last_kept_cursor;
   const WallTime cutoff = now - kLossAlarmDuration;
   add_legacy_gaps(database, cutoff, losses);
   for (const NodeId id : list_alarm_candidates(database, cutoff)) {

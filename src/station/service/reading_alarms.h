@@ -14,6 +14,8 @@ struct ReadingLosses {
   /// The messages that were ever lost, and those of them that have arrived after all.
   std::size_t lost_count = 0;
   std::size_t recovered_count = 0;
+  /// The last message that survived the last loss of the disk, or 0.
+  InboxCursor last_kept_cursor{};
   // The rest covers the last kLossAlarmDuration.
   std::size_t recently_lost_count = 0;
   std::set<NodeId> ids_with_loss;
