@@ -27,6 +27,8 @@ had a false positive and a false negative.
   10 s if a reading is queued. With a round trip of 2 s and one reading a second, the queue stays under 40 where the transfer of 1,000 had let it pass that.
 - **Two pumps each showed a lost reading as `elsewhere`,** at the other one (the 35th seed). It was listed for the next pump while it was queued, and became corrupt under the former one's
   name. A pump that is named for an unlisted number, and has no message with it, now overrides its hint.
+- **The same happened in 3 of the first 5,600 fresh seeds,** with three or more pumps. A former pump had been told that a queued message would go to the owner, which was a prediction. It is now told that the holder is
+  unknown, and a corrupt message that was in flight to a former pump starts another secondary session.
 - **The record of the last 8 series was deleted at first.** A pump with a backup older than the log then stored 1,200 readings as `unordered` if the controller had restarted once, a bug that 0.3.0 had fixed.
   The record is a proof of what this log has held, not an inference, so it is back. So is the ledger's spill into the outbox, without which 60 loans within one log copied readings.
 - **An empty open range moved the order's proof one number too far,** so two readings were `unordered` without cause. `RandomFaultTest` found that.

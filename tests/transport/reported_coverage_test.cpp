@@ -205,6 +205,25 @@ TEST_F(ReportedCoverageTest, CorruptReadingIsMissingUntilAnIntactBackupReturns) 
   EXPECT_EQ(count_lost_messages(pump), 0U);
 }
 
+TEST_F(ReportedCoverageTest, FormerPumpCountsAReadingThatBecomesCorruptAfterItsExchange) {
+  deliver_readings(1);
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpApplication);
+  };
+  path.settings.is_reachable = false;
+  controller.send_messages(1);
+  controller.restart_node();
+  controller.send_messages(2);
+  path.settings.is_reachable = true;
+  run_for(10s);
+  move_controller(borrower);
+  run_for(1min);
+  corrupt_record_at(kOutboxRegion, list_records(kOutboxRegion, RecordType::kOutboxMessage).at(2));
+  path.settings = {};
+  run_for(2min);
+  EXPECT_EQ(count_lost_messages(pump), 1U);
+}
+
 TEST_F(ReportedCoverageTest, CorruptFirstReadingOfANewDiskIsLost) {
   path.settings.is_reachable = false;
   replace_disk(controller);

@@ -63,6 +63,10 @@ void SecondarySession::schedule_exchange(NodeId pump_id) {
 
 void SecondarySession::run_timers() {
   const Instant now = context_.clock.get_time();
+  if (outbox_.take_foreign_failure()) {
+    if (is_active()) end_exchange(/*is_complete=*/false);
+    exchanges_.clear();
+  }
   if (is_active() && (now >= timeout_at_ || !is_former_pump(context_.pump_id)))
     end_exchange(/*is_complete=*/false);
   visit_pumps([&](NodeId pump_id) {

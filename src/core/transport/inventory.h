@@ -18,7 +18,7 @@ struct InventoryEntry {
   /// That of the first message, or kUnknownStream if the messages are evicted or corrupt.
   StreamId stream{};
   SequenceNumber end{};
-  /// The pump that has acknowledged them, or that is to; kNoNode if it is unknown.
+  /// The pump that has acknowledged them, or this one if `is_queued`; kNoNode if it is unknown.
   NodeId holder{};
   /// They await this pump's acknowledgement.
   bool is_queued = false;

@@ -103,8 +103,9 @@ InventoryEntry Outbox::make_entry(NodeId pump_id, SequenceNumber begin) const {
       entry.holder = kNoNode;
     return entry;
   }
-  if (!is_settled) entry.holder = get_pump_id();
   entry.is_queued = !is_settled && pump_id == get_pump_id();
+  // The controller may move again, so a former pump gets no prediction.
+  if (!is_settled) entry.holder = entry.is_queued ? pump_id : kNoNode;
   entry.is_open = entry.is_queued && run.end == range.end && is_same_series(run.stream, stream_);
   entry.time = get_message_time({run.stream, begin});
   return entry;
@@ -126,6 +127,8 @@ bool Outbox::apply_request(NodeId pump_id, const RangeRequest& request) {
       request.is_ordered ? MessageState::kAcknowledged : MessageState::kUnordered;
   while (get_range().first_queued < position.sequence) {
     const auto message = store_.read_outbox(get_range().first_queued);
+    has_foreign_failure_ |=
+        !message && ledger_.find_interval(get_range().first_queued).pump_id != pump_id;
     const bool is_acknowledged = message && message->id.sequence >= request.begin &&
                                  is_same_series(message->id.stream, position.stream);
     if (!is_ledger_saved || (message && !is_acknowledged) ||

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "core/transport/holder_ledger.h"
 #include "core/transport/series_history.h"
 #include "core/transport/transport_context.h"
@@ -42,6 +44,8 @@ class Outbox {
   SequenceNumber get_pump_position() const { return pump_position_; }
   /// True while the current pump lacks messages that it has acknowledged.
   bool is_refilling() const { return is_refilling_; }
+  /// True, once, if a corrupt message of a former pump has failed. Only that pump can count it.
+  [[nodiscard]] bool take_foreign_failure() { return std::exchange(has_foreign_failure_, false); }
   void fail_queued_messages();
   const HolderLedger& get_ledger() const { return ledger_; }
 
@@ -88,6 +92,7 @@ class Outbox {
   SeriesHistory history_{store_};
   SequenceNumber pump_position_{};
   bool is_refilling_ = false;
+  bool has_foreign_failure_ = false;
   Uptime last_append_time_{};
   /// The first message that was appended at `last_append_time_`.
   SequenceNumber fresh_begin_ = end_at_boot_;
