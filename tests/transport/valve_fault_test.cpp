@@ -30,7 +30,10 @@ class ValveCampaign : Testbed {
   /// Ends with a close that a fault strands, which random actions seldom leave as the last command.
   void run_stranded_close_campaign() {
     run_random_actions(15);
-    oracle_.start_trace_line() << "strand a close";
+    oracle_.start_trace_line() << "open, and strand a close";
+    submit_request(resume_node(get_current_pump()),
+                   requests_.emplace_back(ClientRequest{{ValveAction::kOpen, 10h, 60s}}));
+    run_steps(5s);
     path.settings.is_reachable = false;
     submit_request(resume_node(get_current_pump()),
                    requests_.emplace_back(ClientRequest{kCloseCommand}));
@@ -130,6 +133,14 @@ class ValveCampaign : Testbed {
     return token;
   }
 
+  static bool has_queued_open(const PumpTestNode& node) {
+    return std::ranges::any_of(
+        node.disk.pump_store.load_queued_commands(), [](const Command& command) {
+          return command.kind == MessageKind::kValve &&
+                 make_valve_status(command).command.action == ValveAction::kOpen;
+        });
+  }
+
   void send_new_request(ValveAction action) {
     PumpTestNode& node = draw_client_pump();
     ClientRequest& request = requests_.emplace_back(ClientRequest{kCloseCommand});
@@ -174,8 +185,8 @@ class ValveCampaign : Testbed {
     closing_pump_ = is_stored && is_certain_close ? &node : nullptr;
     if (request.is_open()) is_close_owed_ = false;
     // An earlier open at the other pump may run if a move prevents the close.
-    is_close_owed_ |= closing_pump_ == &get_current_pump() &&
-                      (is_lent_ ? pump : *second_pump).transport->get_queued_count() == 0;
+    is_close_owed_ |=
+        closing_pump_ == &get_current_pump() && !has_queued_open(is_lent_ ? pump : *second_pump);
     return *id;
   }
 
