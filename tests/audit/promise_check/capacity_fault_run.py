@@ -4,7 +4,6 @@ import asyncio
 import random
 
 from fault_run import FaultRun
-from liveness_checks import DELIVERY_DEADLINE_S
 from process_mesh import ProcessMesh
 
 FLASH_BYTES = 512 * 1024
@@ -25,10 +24,6 @@ class CapacityFaultRun(FaultRun):
         await self.run_episodes(
             self.fill_pump_disk, self.fill_controller_disks, self.fill_inbox, self.overload_pump
         )
-
-    async def close_valve(self, controller: int) -> None:
-        self.mesh.get_pump_client(controller).send_valve_command("valve_close", controller)
-        await self.wait_for_valve(controller, is_open=False, timeout_s=DELIVERY_DEADLINE_S)
 
     async def fill_pump_disk(self) -> None:
         controller = self.generator.choice(self.reserved)

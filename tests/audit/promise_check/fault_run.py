@@ -7,13 +7,18 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Collection
 
-from liveness_checks import RECONNECTION_EXTENSION_S
+from liveness_checks import DELIVERY_DEADLINE_S, RECONNECTION_EXTENSION_S
 from process_mesh import PUMPS, ProcessMesh
+from station_client import StationClient
+from valve_client import ValveClient
 
 FORMATION_S = 10
 MAX_THIEF_COUNT = 6
 SAMPLE_INTERVAL_S = 0.5
-SAMPLED_VALVE_COUNT = 16
+STATION_INTERVAL_S = 2
+# The samples of all valves together, and the status requests to each pump.
+VALVE_SAMPLES_PER_S = 160
+VALVE_REPORTS_PER_S = 32
 COMMANDS_PER_S = 4
 VALVE_COMMANDS_PER_S = 2
 DRAIN_TIMEOUT_S = 180
@@ -29,6 +34,9 @@ class FaultRun(ABC):
         self.duration_s = duration_s
         self.thieves: list[int] = []
         self.commanded = mesh.controllers
+        self.valves = ValveClient()
+        # The relative rates of readings and of commands. Other controllers have 1.
+        self.weights: dict[int, float] = {}
         self.lockout_results = dict.fromkeys(PUMPS, False)
 
     @abstractmethod
@@ -65,20 +73,29 @@ class FaultRun(ABC):
         return True
 
     async def wait_for_valve(self, controller: int, is_open: bool, timeout_s: float) -> None:
-        client, promise = self.mesh.clients[controller], "valve_open" if is_open else "valve_closed"
-        await self.wait_until(lambda: client.is_open == is_open, timeout_s, promise, controller)
+        def has_position() -> bool:
+            return self.valves.is_open(controller) == is_open
+
+        promise = "valve_open" if is_open else "valve_closed"
+        await self.wait_until(has_position, timeout_s, promise, controller)
 
     async def open_valve(self, controller: int) -> None:
         """Opens it for longer than any run lasts."""
-        pump = self.mesh.get_pump_client(controller)
-        pump.send_valve_command("valve_open", controller, duration_s=3600, expiry_s=300)
+        self.valves.open_valve(self.mesh.get_pump_client(controller), controller)
         await self.wait_for_valve(controller, is_open=True, timeout_s=RECONNECTION_EXTENSION_S)
+
+    async def close_valve(self, controller: int) -> None:
+        self.valves.send_request(self.mesh.get_pump_client(controller), "close", controller)
+        await self.wait_for_valve(controller, is_open=False, timeout_s=DELIVERY_DEADLINE_S)
 
     async def run_faults(self, reading_interval_s: float) -> None:
         readings_per_s = len(self.mesh.controllers) / reading_interval_s
         async with asyncio.TaskGroup() as tasks:
             samplers = [tasks.create_task(self.sample_lockout(pump)) for pump in PUMPS]
-            samplers.append(tasks.create_task(self.sample_nodes()))
+            samplers += [
+                tasks.create_task(sample())
+                for sample in (self.sample_nodes, self.sample_valves, self.sample_stations)
+            ]
             load = [
                 tasks.create_task(self.repeat_action(action, nodes, rate))
                 for action, nodes, rate in (
@@ -93,6 +110,7 @@ class FaultRun(ABC):
             await self.drain_messages()
             for task in samplers:
                 task.cancel()
+        await self.record_final_state()
 
     async def repeat_action(
         self, action: Callable[[int], None], nodes: list[int], rate_per_s: float
@@ -101,7 +119,7 @@ class FaultRun(ABC):
         while True:
             due_time += self.generator.expovariate(rate_per_s)
             await asyncio.sleep(due_time - time.monotonic())
-            action(self.generator.choice(nodes))
+            action(*self.generator.choices(nodes, [self.weights.get(node, 1) for node in nodes]))
 
     def send_reading(self, controller: int) -> None:
         self.mesh.clients[controller].send_message(self.mesh.pumps[controller])
@@ -110,27 +128,56 @@ class FaultRun(ABC):
         self.mesh.get_pump_client(controller).send_message(controller)
 
     def send_valve_command(self, controller: int) -> None:
+        """Mostly at the controller's pump. A retry repeats any of its last three requests."""
+        generator, valves = self.generator, self.valves
         pump = self.mesh.get_pump_client(controller)
-        if self.generator.random() < 0.25:
-            pump.send_valve_command("valve_close", controller)
-        else:
-            pump.send_valve_command(
-                "valve_open",
+        if generator.random() < 0.1:
+            pump = self.mesh.clients[generator.choice(list(self.mesh.stations))]
+        action = generator.choices(("open", "close", "cancel", "retry"), (10, 5, 1, 4))[0]
+        if action == "open":
+            is_short = valves.open_counts[controller] == controller % 4
+            valves.open_valve(
+                pump,
                 controller,
-                duration_s=self.generator.randint(1, 40),
-                expiry_s=self.generator.choice((1, 3, 10, 300)),
+                expiry_s=generator.choice((1, 3, 10, 300, 300)),
+                duration_s=generator.randint(1, 5) if is_short else None,
+                condition=generator.choice((None, None, "token", "token", "version")),
             )
+        elif action != "retry":
+            valves.send_request(pump, action, controller)
+        elif requests := valves.requests[controller][-3:]:
+            valves.retry_request(pump, *generator.choice(requests))
 
     async def sample_nodes(self) -> None:
-        controllers = itertools.cycle(self.mesh.controllers)
         while True:
             for client in self.mesh.clients.values():
                 client.sample_state()
-            pumps = [client for client in self.mesh.clients.values() if client.is_pump]
-            for controller in itertools.islice(controllers, SAMPLED_VALVE_COUNT):
-                for pump in pumps:
-                    pump.sample_valve_status(controller)
             await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+    async def sample_valves(self) -> None:
+        controllers = self.mesh.controllers
+        report_indexes = itertools.count()
+        while True:
+            for controller in controllers:
+                self.valves.sample_valve(self.mesh.clients[controller])
+            for _ in range(len(controllers) * VALVE_REPORTS_PER_S // VALVE_SAMPLES_PER_S):
+                controller = controllers[next(report_indexes) % len(controllers)]
+                for pump in self.mesh.stations:
+                    self.valves.request_status(self.mesh.clients[pump], controller)
+            await asyncio.sleep(len(controllers) / VALVE_SAMPLES_PER_S)
+
+    async def sample_stations(self) -> None:
+        async def sample_station(station: StationClient) -> None:
+            await station.read_readings()
+            await station.record_coverage()
+
+        tasks: dict[int, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                for pump, station in self.mesh.stations.items():
+                    if pump not in tasks or tasks[pump].done():
+                        tasks[pump] = group.create_task(sample_station(station))
+                await asyncio.sleep(STATION_INTERVAL_S)
 
     async def sample_lockout(self, pump: int) -> None:
         while True:
@@ -140,12 +187,14 @@ class FaultRun(ABC):
 
     def is_settled(self) -> bool:
         clients = [client for node, client in self.mesh.clients.items() if node not in self.thieves]
-        recorder = self.mesh.recorder
+        recorder, stations = self.mesh.recorder, self.mesh.stations.values()
         deliveries = (e for e in reversed(recorder.events) if e["event"].startswith("deliver"))
         return (
             not any(client.unsettled or client.queued_message_count for client in clients)
             and len({client.key_id for client in clients}) == 1
             and all(self.lockout_results.values())
+            and not any(s.has_pending_interval for s in stations if s.pump in clients)
+            and not any(map(self.valves.has_pending_command, clients))
             and recorder.get_time() > next(deliveries)["t"] + self.IDLE_INTERVAL_S
         )
 
@@ -158,10 +207,16 @@ class FaultRun(ABC):
             await asyncio.sleep(1)
             if self.is_settled():
                 break
+
+    async def record_final_state(self) -> None:
+        for pump, station in self.mesh.stations.items():
+            self.valves.request_outcomes(self.mesh.clients[pump])
+            await station.record_coverage(is_final=True)
+            await station.read_readings()
+            station.record_readers()
         for client in self.mesh.clients.values():
             client.retry_commands()
-            for controller, message_id in client.valve_commands:
-                client.request_valve_outcome(controller, message_id)
-            for controller in dict(client.valve_commands):
-                client.request_valve_position(controller)
             await asyncio.wait_for(client.request_stored_state().wait(), DRAIN_TIMEOUT_S)
+            messages = sorted(client.resumed_messages)
+            client.record_event("cursor_reader", interface="socket", has_boot=True, messages=messages)
+        await self.mesh.record_export()

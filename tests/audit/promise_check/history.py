@@ -72,10 +72,14 @@ class Conditions:
         return self.get_side(first) is not None and self.get_side(first) == self.get_side(second)
 
 
+def read_events(path: Path) -> list[Event]:
+    with path.open() as lines:
+        return [json.loads(line) for line in lines]
+
+
 class History:
-    def __init__(self, path: Path) -> None:
-        with path.open() as lines:
-            self.events: list[Event] = [json.loads(line) for line in lines]
+    def __init__(self, events: list[Event]) -> None:
+        self.events = events
         self.by_type: dict[str, list[Event]] = defaultdict(list)
         for event in self.events:
             if event["event"].endswith("_unordered"):
@@ -87,6 +91,7 @@ class History:
         readings = (send for send in self.by_type["send"] if send["kind"] == "reading")
         self.identity_pumps = {send["node"]: send["destination"] for send in readings}
         self.moves = [fault for fault in self.by_type["fault"] if "pump_id" in fault]
+        self.pumps = {*self.identity_pumps.values(), *(move["pump_id"] for move in self.moves)}
         self.node_faults: dict[int, list[Event]] = defaultdict(list)
         self.final = Conditions()
         for fault in self.by_type["fault"]:
@@ -110,13 +115,22 @@ class History:
             for fault in self.node_faults[node]
         )
 
+    def list_restarts(self, node: int, start_s: float, end_s: float) -> list[Event]:
+        faults = self.node_faults[node]
+        return [f for f in faults if f["action"] == "restart" and start_s <= f["t"] <= end_s]
+
+    def has_adopted(self, node: int, start_s: float, end_s: float) -> bool:
+        return any(e["node"] == node and start_s <= e["t"] <= end_s for e in self.by_type["epoch"])
+
     def list_destinations(self, send: Event, delivery_s: float) -> list[int]:
         """A reading may also reach each pump that its sender or its pump has been moved to."""
         destinations = [send["destination"]]
+        is_moved_singly = False  # Such a move overrides those of the identity's pump.
         for move in self.moves if send["kind"] == "reading" else ():
-            affected = {send["node"], destinations[0], destinations[-1]}
+            affected = {send["node"], destinations[-1], destinations[-1 if is_moved_singly else 0]}
             if move["t"] <= delivery_s and affected & set(move["nodes"]):
                 destinations.append(move["pump_id"])
+                is_moved_singly |= send["node"] in move["nodes"]
         return destinations
 
     def find_last_pump(self, controller: int) -> int | None:

@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from itertools import groupby
 
 from history import ADOPTION_DEADLINE_S, Conditions, Event, History, Violation
-from safety_checks import Disk
 
 DELIVERY_DEADLINE_S = 30
 FAULT_EXTENSION_S = 60
@@ -133,32 +132,13 @@ def is_for_unknown_id(history: History, send: Event) -> bool:
     )
 
 
-def check_refill(
-    history: History, final_disks: dict[int, Disk], disconnected: set[int]
-) -> Iterator[Violation]:
-    """An acknowledged reading ends on an honest pump's disk, unless its sender lost its own."""
-    honest_disks = (final_disks[node] for node in final_disks.keys() - history.final.stolen)
-    stored = {message for disk in honest_disks for message in disk.inbox}
-    for send in history.by_type["send"]:
-        if (
-            send["kind"] == "reading"
-            and (send["message"] in history.ack_times or send.get("unconfirmed"))
-            and send["message"] not in stored
-            and history.has_honest_ends(send)
-            and not history.has_lost_disk(send["node"], send["t"])
-            and disconnected.isdisjoint((send["node"], send["destination"]))
-        ):
-            yield Violation("pump_refill", "not on the pump's last disk", send)
-
-
 def check_traffic(history: History, disconnected: set[int]) -> Iterator[Violation]:
     read_times = {event["message"]: event["t"] for event in history.by_type["deliver"][::-1]}
     acknowledged = {event["message"] for event in history.by_type["ack"]}
     # These were delivered, but their sender was killed before it returned an id to await.
     acknowledged |= {send["message"] for send in history.by_type["send"] if send.get("unconfirmed")}
     failed = {event["message"] for event in history.by_type["fail"]}
-    refusals = history.by_type["refuse"] + history.by_type["valve_refuse"]
-    for send in history.by_type["send"] + refusals:
+    for send in history.by_type["send"] + history.by_type["refuse"]:
         source, message = send["node"], send.get("message")
         if not history.must_be_kept(send) or disconnected & {source, send["destination"]}:
             continue

@@ -19,10 +19,8 @@ from history import Event
 
 MESSAGE_NUMBER_BYTES = 4
 PAYLOAD_BYTES = 200
-CLOSE_EXPIRY_S = 86_400
 RETRIED_COMMAND_COUNT = 50
-# The action and the outcome in a valve report: docs/valves.md, Formats.
-APPLIED_OPEN_OFFSET, APPLIED_OPEN = 13, b"\x01\x01"
+POLL_INTERVAL_S = 0.05
 DELIVERY_EVENTS = {"application": "deliver", "unordered": "deliver_unordered"}
 SETTLEMENT_EVENTS = {
     "acknowledged": "ack",
@@ -77,12 +75,13 @@ class NodeClient:
         self.request_ids = itertools.count()
         self.handlers: dict[int, Callable[[Event], object]] = {}
         self.inbox_position: Event = {}
+        # A second reader of the inbox, which is never told that the disk was replaced.
+        self.resume_position: Event = {}
+        self.resumed_messages: set[int] = set()
         self.unsettled: dict[tuple[int, str], int] = {}  # By destination and message id.
-        self.valve_commands: list[tuple[int, str]] = []  # Controller and message id.
         # Method, parameters and message id of the last commands that the current disk stored.
         self.stored_commands: deque[tuple[str, Event, str]] = deque(maxlen=RETRIED_COMMAND_COUNT)
         self.marks_read = True  # Takes effect at the next connection.
-        self.is_open = False
         self.key_id = ""
         self.epoch = 0
         self.queued_message_count = 0
@@ -90,6 +89,9 @@ class NodeClient:
 
     def record_event(self, name: str, **fields: Any) -> Event:
         return self.recorder.record_event(name, node=self.node, **fields)
+
+    def is_connected(self) -> bool:
+        return self.writer is not None and not self.writer.is_closing()
 
     async def connect_socket(self) -> None:
         reader, writer = await asyncio.open_unix_connection(self.socket_path)
@@ -110,13 +112,20 @@ class NodeClient:
             peek=not self.marks_read,
             **self.inbox_position,
         )
+        self.write_request(
+            "inbox",
+            lambda item: self.handle_resumed_message(item, greeting["boot"]),
+            follow=True,
+            peek=True,
+            **self.resume_position,
+        )
         for destination, message_id in self.unsettled:
             self.await_message({"destination": destination, "message_id": message_id})
         self.retry_commands()
 
     def write_request(self, method: str, handler: Callable[[Event], object], **fields: Any) -> None:
         """`handler` gets each item, and the result. Does nothing while the node is stopped."""
-        if self.writer is not None and not self.writer.is_closing():
+        if self.writer is not None and self.is_connected():
             request_id = next(self.request_ids)
             self.handlers[request_id] = handler
             request = {"id": request_id, "method": method, **fields}
@@ -185,20 +194,32 @@ class NodeClient:
         message = self.unsettled.pop((item["destination"], item["message_id"]), None)
         if message is not None:
             name = SETTLEMENT_EVENTS[item["state"]]
-            self.record_event(name, destination=item["destination"], message=message)
+            fields = {key: item[key] for key in ("destination", "receiver") if key in item}
+            self.record_event(name, message=message, **fields)
 
     def handle_message(self, item: Event, boot: str) -> None:
         self.inbox_position = {"after": item["cursor"], "boot": boot}
         time_s = self.recorder.get_time(item["time_us"])
-        fields = {} if self.is_pump else {"command_id": item["message_id"]}
+        fields = {"t": time_s, "source": item["source"], "message_id": item["message_id"]}
         if name := DELIVERY_EVENTS.get(item["kind"]):
-            fields |= describe_payload(bytes.fromhex(item["payload"]))
-            self.record_event(name, t=time_s, source=item["source"], **fields)
-        elif not self.is_pump:
-            command = f"{self.node}/{item['message_id']}"
-            report = bytes.fromhex(item["payload"])
-            fields["has_opened"] = report.startswith(APPLIED_OPEN, APPLIED_OPEN_OFFSET)
-            self.record_event("valve_deliver", t=time_s, command=command, **fields)
+            self.record_event(name, **fields, **describe_payload(bytes.fromhex(item["payload"])))
+        else:
+            self.record_event("valve_deliver" if self.is_pump else "valve_run", **fields)
+
+    def handle_resumed_message(self, item: Event, boot: str) -> None:
+        self.resume_position = {"after": item["cursor"], "boot": boot}
+        if item["kind"] in DELIVERY_EVENTS:
+            self.resumed_messages.add(describe_payload(bytes.fromhex(item["payload"]))["message"])
+
+    async def wait_for_inbox(self) -> bool:
+        """Waits until all that the node has stored is recorded. Returns False if it stops first."""
+        writer, statuses = self.writer, []
+        self.write_request("status", statuses.append)
+        while writer is not None and self.writer is writer:
+            if statuses and self.inbox_position.get("after", 0) >= statuses[0]["last_inbox_cursor"]:
+                return True
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return False
 
     def await_message(self, key: Event) -> None:
         self.write_request("await", lambda result: self.handle_settlement(key | result), **key)
@@ -240,78 +261,11 @@ class NodeClient:
                 event.update(reply_s=self.recorder.get_time(), queued_count=len(self.unsettled))
             else:
                 event.update(event="send", t=self.recorder.get_time(result["time_us"]))
-                event["message_id"] = result["message_id"]
+                event.update(message_id=result["message_id"], reply_s=self.recorder.get_time())
                 self.unsettled[destination, result["message_id"]] = message
 
         write = self.write_command if self.is_pump else self.write_request
         write("send", handle_result, payload=payload.hex(), destination=destination)
-
-    def send_valve_command(self, method: str, controller: int, **times: int) -> None:
-        """The pump may store the command and stop before it replies. `command` is then None."""
-        if self.writer is None or self.writer.is_closing():
-            return
-        event = self.record_event(
-            "valve_command",
-            controller=controller,
-            command=None,
-            action=method.removeprefix("valve_"),
-            duration_s=times.get("duration_s"),
-        )
-        expiry_s = times.get("expiry_s", CLOSE_EXPIRY_S)
-        event["expires_s"] = event["t"] + expiry_s
-
-        def handle_result(result: Event) -> None:
-            if reason := result.get("error", {}).get("code"):
-                event.update(reason=reason, reply_s=self.recorder.get_time())
-                if (method, reason) != ("valve_close", "storage_failure"):  # That one is sent.
-                    event.update(event="valve_refuse", destination=controller, kind="command")
-                return
-            self.valve_commands.append((controller, result["message_id"]))
-            event["command"] = f"{controller}/{result['message_id']}"
-            event["message_id"] = result["message_id"]
-            event["t"] = self.recorder.get_time(result["created_us"])
-            event["expires_s"] = event["t"] + expiry_s
-
-        self.write_command(method, handle_result, controller=controller, **times)
-
-    def cancel_valve_commands(self, controller: int) -> None:
-        event = self.record_event("valve_cancel", controller=controller)
-        self.write_request(
-            "valve_cancel",
-            lambda result: event.update(position=result["valve_state"]["position"]),
-            controller=controller,
-        )
-
-    def request_valve_outcome(self, controller: int, message_id: str) -> None:
-        def handle_result(result: Event) -> None:
-            state = result["commands"][0]["state"] if result["commands"] else "absent"
-            self.record_event("valve_outcome", command=f"{controller}/{message_id}", state=state)
-
-        fields = {"controller": controller, "message_id": message_id}
-        self.write_request("valve_status", handle_result, **fields)
-
-    def request_valve_position(self, controller: int) -> None:
-        def handle_result(result: Event) -> None:
-            self.record_event("valve_position", controller=controller, **result["valve_state"])
-
-        self.write_request("valve_status", handle_result, controller=controller)
-
-    def sample_valve_status(self, controller: int) -> None:
-        fields = {"t": self.recorder.get_time(), "controller": controller, "epoch": self.epoch}
-
-        def handle_result(result: Event) -> None:
-            self.record_event(
-                "valve_report",
-                **fields,
-                reply_s=self.recorder.get_time(),
-                position=result["valve_state"]["position"],
-                commands={
-                    f"{controller}/{item['message_id']}": (item["state"], item["closed_by"])
-                    for item in result["commands"]
-                },
-            )
-
-        self.write_request("valve_status", handle_result, controller=controller)
 
     def sample_state(self) -> None:
         time_s = self.recorder.get_time()
@@ -321,10 +275,4 @@ class NodeClient:
             self.record_event("next_hops", t=time_s, next_hops=list(self.next_hops.values()))
             self.queued_message_count = result["queued_message_count"]
 
-        def handle_valve(result: Event) -> None:
-            self.is_open = result["open"]
-            self.record_event("valve_sample", t=time_s, reply_s=self.recorder.get_time(), **result)
-
         self.write_request("status", handle_status)
-        if not self.is_pump:
-            self.write_request("valve_state", handle_valve)

@@ -8,13 +8,16 @@ import random
 import resource
 import shutil
 import signal
-from contextlib import nullcontext
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
+from disk_copies import LoopDisk, copy_directory, overwrite_directory
 from flash_corruption import corrupt_page_headers
 from history import ADOPTION_DEADLINE_S
 from node_client import NodeClient, Recorder
+from station_client import StationClient, parse_export
 
 PUMPS = (1, 2)
 ROW_COUNT = 4
@@ -63,7 +66,9 @@ class ProcessMesh:
         self, bin_directory: Path, directory: Path, positions: Positions, generator: random.Random
     ) -> None:
         self.program = bin_directory.resolve() / "fieldmesh"
+        self.station_program = self.program.with_name("fieldmesh-station")
         self.directory = directory
+        self.sites_path = directory / "identities/sites.json"
         self.positions = positions
         self.generator = generator
         self.recorder = Recorder()
@@ -79,6 +84,13 @@ class ProcessMesh:
         self.current_pumps = dict(self.pumps)
         self.successors: dict[int, int] = {}
         self.clients = {node: self.create_client(node) for node in self.positions}
+        self.stations = {pump: self.create_station(pump) for pump in PUMPS}
+        self.loop_disks: dict[int, LoopDisk] = {}
+        self.snapshot_methods: dict[int, str] = {}
+        self.backups: list[tuple[int, str]] = []  # Pump and directory.
+
+    def create_station(self, pump: int) -> StationClient:
+        return StationClient(self.station_program, self.sites_path, self.clients[pump])
 
     def create_client(self, node: int) -> NodeClient:
         return NodeClient(node, self.get_data_directory(node) / "node.sock", self.recorder)
@@ -93,29 +105,35 @@ class ProcessMesh:
     def get_data_directory(self, node: int) -> Path:
         return self.directory / f"mesh/nodes/{node}"
 
+    def get_last_backup(self, pump: int) -> str:
+        return next(name for node, name in reversed(self.backups) if node == pump)
+
     def record_fault(self, action: str, nodes: list[int], **fields: object) -> None:
         self.recorder.record_event("fault", action=action, nodes=nodes, **fields)
 
     async def run_command(self, *arguments: object) -> str:
         lock = self.cluster_lock if arguments[0] == "cluster" else self.authority_lock
         async with nullcontext() if "--socket" in arguments else lock:
-            process = await asyncio.create_subprocess_exec(
-                self.program,
-                *map(str, arguments),
-                cwd=self.directory,
-                env={"FIELDMESH_PASSPHRASE": "passphrase of the promise check"},
-                stdout=asyncio.subprocess.PIPE,
-                stderr=asyncio.subprocess.PIPE,
-            )
-            try:
-                output, errors = await process.communicate()
-            finally:
-                await process.wait()  # A cancelled command must end before the event loop does.
+            return await self.run_program(self.program, *arguments)
+
+    async def run_program(self, program: Path, *arguments: object) -> str:
+        process = await asyncio.create_subprocess_exec(
+            program,
+            *map(str, arguments),
+            cwd=self.directory,
+            env={"FIELDMESH_PASSPHRASE": "passphrase of the promise check"},
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        try:
+            output, errors = await process.communicate()
+        finally:
+            await process.wait()  # A cancelled command must end before the event loop does.
         if process.returncode != 0:
             raise CommandError(arguments, output.decode(), errors.decode())
         return output.decode().strip()
 
-    async def start_mesh(self, power: str) -> None:
+    async def start_mesh(self, power: str, uses_loop_disks: bool) -> None:
         rows = ["id,role,x_m,y_m,pump_id"]
         for node, (x_m, y_m) in self.positions.items():
             role = "pump" if node in PUMPS else "controller"
@@ -124,26 +142,70 @@ class ProcessMesh:
         await self.run_command("authority", "init")
         await self.run_command("provision", "roster.csv")
         await self.run_command("cluster", "up", "--identities", "identities", "--power", power)
-        for client in self.clients.values():
-            await client.connect_socket()
+        if uses_loop_disks:
+            await self.run_command("cluster", "down")
+            for node in self.clients:
+                shutil.rmtree(self.get_data_directory(node))
+            for pump in PUMPS:
+                self.mount_loop_disk(pump)
+            await self.run_command("cluster", "up")
+        for node in self.clients:
+            await self.connect_node(node)
+
+    def mount_loop_disk(self, pump: int) -> None:
+        disk = self.loop_disks[pump] = LoopDisk(self.directory / f"disks/{pump}")
+        (disk.mount_point / "data").mkdir()
+        self.get_data_directory(pump).symlink_to(disk.mount_point / "data")
+
+    async def connect_node(self, node: int) -> None:
+        await self.clients[node].connect_socket()
+        if node in self.stations and self.stations[node].process is None:
+            await self.stations[node].start_station(self.directory / f"mesh/logs/station{node}.log")
 
     async def stop_mesh(self) -> None:
         for client in self.clients.values():
             client.expects_exit = True
+        for station in self.stations.values():
+            await station.stop_station()
         await self.run_command("cluster", "down")
         await asyncio.gather(*(c.reader_task for c in self.clients.values() if c.reader_task))
+        for disk in self.loop_disks.values():
+            disk.unmount_image()
 
-    async def take_snapshot(self, node: int) -> None:
+    async def take_snapshot(self, node: int, method: str = "copy") -> None:
+        """`method` is copy, image or, for a pump, backup. It decides how the snapshot returns."""
+        self.snapshot_methods[node] = method
+        if method == "backup":
+            name = f"backup{len(self.backups)}"
+            self.record_fault("snapshot", [node], backup=name)
+            directory = self.get_data_directory(node)
+            await self.run_program(self.station_program, "backup", "-d", directory, name)
+            self.backups.append((node, name))
+            return
         process_id = self.clients[node].process_id
         self.record_fault("snapshot", [node])
         os.kill(process_id, signal.SIGSTOP)
         while "(stopped)" not in Path(f"/proc/{process_id}/status").read_text():
             await asyncio.sleep(0.001)
-        snapshot = self.directory / f"snapshots/{node}"
-        shutil.rmtree(snapshot, ignore_errors=True)
-        ignore = shutil.ignore_patterns("*.sock")
-        shutil.copytree(self.get_data_directory(node), snapshot, ignore=ignore)
+        if method == "image" and node in self.loop_disks:
+            self.loop_disks[node].take_snapshot()
+        else:
+            copy_directory(self.get_data_directory(node), self.directory / f"snapshots/{node}")
         os.kill(process_id, signal.SIGCONT)
+
+    async def restore_snapshot(self, node: int) -> None:
+        directory = self.get_data_directory(node).resolve()
+        snapshot = self.directory / f"snapshots/{node}"
+        match self.snapshot_methods[node]:
+            case "backup":
+                arguments = "restore", "-d", directory, self.get_last_backup(node)
+                await self.run_program(self.station_program, *arguments)
+            case "image" if node in self.loop_disks:
+                self.loop_disks[node].roll_back()
+            case "image":
+                overwrite_directory(snapshot, directory)
+            case _:
+                copy_directory(snapshot, directory)
 
     def fill_disk(self, node: int, limit_bytes: int) -> None:
         """The node's writes fail from the offset `limit_bytes` of each file on."""
@@ -158,12 +220,19 @@ class ProcessMesh:
         limits = limit_bytes, resource.RLIM_INFINITY
         resource.prlimit(self.clients[node].process_id, resource.RLIMIT_FSIZE, limits)
 
-    async def pause_node(self, node: int, duration_s: float) -> None:
+    @asynccontextmanager
+    async def suspend_node(self, node: int) -> AsyncIterator[None]:
         self.record_fault("pause", [node])
         os.kill(self.clients[node].process_id, signal.SIGSTOP)
-        await asyncio.sleep(duration_s)
-        os.kill(self.clients[node].process_id, signal.SIGCONT)
-        self.record_fault("resume", [node])
+        try:
+            yield
+        finally:
+            os.kill(self.clients[node].process_id, signal.SIGCONT)
+            self.record_fault("resume", [node])
+
+    async def pause_node(self, node: int, duration_s: float) -> None:
+        async with self.suspend_node(node):
+            await asyncio.sleep(duration_s)
 
     async def restart_node(self, node: int, outage_s: float, disk: str) -> None:
         await self.kill_node(node)
@@ -171,20 +240,17 @@ class ProcessMesh:
         await self.start_node(node, disk)
 
     async def kill_node(self, node: int) -> None:
-        client = self.clients[node]
-        client.expects_exit = True
-        await self.run_command("cluster", "stop", node)
-        self.record_fault("kill", [node])
-        assert client.reader_task is not None
-        await client.reader_task
+        await self.kill_nodes_at_once([node])
 
     async def kill_nodes_at_once(self, nodes: list[int]) -> None:
         """Sends the signals itself, which is faster than starting `cluster stop`."""
-        for node in nodes:
-            self.clients[node].expects_exit = True
-            os.kill(self.clients[node].process_id, signal.SIGKILL)
-        for node in nodes:
-            await self.kill_node(node)
+        async with self.cluster_lock:  # `cluster start` fails if any node ends unexpectedly.
+            for node in nodes:
+                self.clients[node].expects_exit = True
+                os.kill(self.clients[node].process_id, signal.SIGKILL)
+            await self.run_program(self.program, "cluster", "stop", *nodes)
+        self.record_fault("kill", nodes)
+        await asyncio.gather(*filter(None, (self.clients[node].reader_task for node in nodes)))
 
     async def start_node(self, node: int, disk: str) -> None:
         """`disk` is keep, snapshot, empty or headers. The checks read headers as keep."""
@@ -195,14 +261,31 @@ class ProcessMesh:
             self.recorder.record_event("corruption", node=node, header_count=header_count)
             disk = "keep"
         if disk != "keep":
-            shutil.rmtree(self.get_data_directory(node))
             client.inbox_position = {}
             client.stored_commands.clear()
+            if node in self.stations:
+                await self.stations[node].stop_station()
         if disk == "snapshot":
-            shutil.copytree(self.directory / f"snapshots/{node}", self.get_data_directory(node))
-        self.record_fault("restart", [node], disk=disk, rereads_inbox=disk != "keep")
+            await self.restore_snapshot(node)
+        elif disk == "empty":
+            directory = self.get_data_directory(node).resolve()
+            shutil.rmtree(directory)
+            directory.mkdir()
+        if node in self.stations:
+            shutil.copy(self.sites_path, self.get_data_directory(node))
+        fields = {"method": self.snapshot_methods[node]} if disk == "snapshot" else {}
+        self.record_fault("restart", [node], disk=disk, rereads_inbox=disk != "keep", **fields)
         await self.run_command("cluster", "start", node)
-        await client.connect_socket()
+        await self.connect_node(node)
+
+    async def record_export(self) -> None:
+        """Exports all pumps and backups together."""
+        backups = [name for _, name in self.backups]
+        directories = [*map(self.get_data_directory, self.stations), *backups]
+        options = [value for directory in directories for value in ("-d", directory)]
+        text = await self.run_program(self.station_program, "export", *options)
+        rows = parse_export(self.recorder, text)
+        self.recorder.record_event("export", pumps=list(self.stations), backups=backups, rows=rows)
 
     async def submit_order(self, revoked: list[int], via: int) -> list[int]:
         """Signs a revocation, or a rotation if `revoked` is empty, and hands it to `via`."""
@@ -236,14 +319,15 @@ class ProcessMesh:
         self.clients[successor] = self.create_client(successor)
         self.record_fault("kill", [successor])
         await self.hand_over_order(order, via, action="revoke", nodes=[pump], pump_id=successor)
-        self.current_pumps.update(dict.fromkeys(self.list_controllers(pump), successor))
+        self.current_pumps |= {n: successor for n, own in self.current_pumps.items() if own == pump}
         self.successors[pump] = successor
         return successor
 
     async def add_node(self, node: int) -> None:
         self.record_fault("restart", [node], disk="keep")
         await self.run_command("cluster", "add", f"identities/{node}.identity")
-        await self.clients[node].connect_socket()
+        self.stations[node] = self.create_station(node)
+        await self.connect_node(node)
 
     async def hand_over_order(self, order: str, via: int, **fault: Any) -> list[int]:
         """Returns the neighbours of `via` that confirmed the order."""
@@ -269,7 +353,7 @@ class ProcessMesh:
 
     async def query_lockout(self, pump: int) -> bool:
         """Records the answer, if the pump gives one, and returns whether it is positive."""
-        options = "--sites", "identities/sites.json", "--socket", self.get_data_directory(pump)
+        options = "--sites", self.sites_path, "--socket", self.get_data_directory(pump)
         try:
             output = await self.run_command("lockout", "--json", *options)
         except CommandError as error:
@@ -285,5 +369,6 @@ class ProcessMesh:
         self.record_fault("partition", nodes)
 
     async def heal_links(self) -> None:
+        request_s = self.recorder.get_time()
         await self.run_command("cluster", "heal")
-        self.record_fault("heal", [])
+        self.record_fault("heal", [], request_s=request_s)

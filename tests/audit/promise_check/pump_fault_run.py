@@ -60,7 +60,7 @@ class PumpFaultRun(FaultRun):
         for _ in range(4):
             self.send_valve_command(controller)
             await asyncio.sleep(self.generator.uniform(0, 2))
-        self.mesh.get_pump_client(controller).cancel_valve_commands(controller)
+        self.valves.send_request(self.mesh.get_pump_client(controller), "cancel", controller)
         await self.mesh.start_node(controller, "keep")
 
     async def replace_pump(self) -> None:

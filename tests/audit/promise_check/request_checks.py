@@ -1,6 +1,5 @@
 """Checks of message ids, retried requests, altered orders and nodes that lost a disk."""
 
-from collections import defaultdict
 from collections.abc import Iterator
 
 from history import Event, History, Violation
@@ -14,34 +13,21 @@ def check_requests(history: History) -> Iterator[Violation]:
         if reply["code"] != "order_bad_signature":
             yield Violation("orders_authentic", "expected order_bad_signature", reply)
     yield from check_message_ids(history)
-    yield from check_command_order(history)
 
 
 def check_message_ids(history: History) -> Iterator[Violation]:
     """An id names one payload, even across restored backups."""
     used_ids: set[tuple[int, int, str]] = set()
-    for event in history.by_type["send"] + history.by_type["valve_command"]:
-        if "message_id" in event:
-            destination = event.get("destination") or event["controller"]
-            key = event["node"], destination, event["message_id"]
+    for send in history.by_type["send"]:
+        if "message_id" in send:
+            key = send["node"], send["destination"], send["message_id"]
             if key in used_ids:
-                yield Violation("message_id", "the id already names another message", event)
+                yield Violation("message_id", "the id already names another message", send)
             used_ids.add(key)
-
-
-def check_command_order(history: History) -> Iterator[Violation]:
-    """Valve commands and other commands share one ordered stream."""
-    last_sequences: dict[int, dict[str, int]] = defaultdict(dict)  # By node, then stream.
-    for event in history.events:
-        if event.get("rereads_inbox"):
-            for node in event["nodes"]:
-                last_sequences[node].clear()
-        elif "command_id" in event and event["node"] not in history.final.stolen:
-            stream, sequence = event["command_id"].split("-")
-            previous = last_sequences[event["node"]].get(stream, -1)
-            if int(sequence) <= previous:
-                yield Violation("once_in_order", f"stored after sequence {previous}", event)
-            last_sequences[event["node"]][stream] = int(sequence)
+    for delivery in history.by_type["deliver"]:
+        sent_id = history.sends.get(delivery["message"], {}).get("message_id")
+        if sent_id not in (None, delivery.get("message_id", sent_id)):
+            yield Violation("message_id", f"it was sent as {sent_id}", delivery)
 
 
 def check_catch_up(history: History) -> Iterator[Violation]:

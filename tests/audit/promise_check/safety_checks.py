@@ -4,23 +4,13 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterator
 from copy import deepcopy
-from dataclasses import dataclass, field
 
+from coverage_checks import CoverageChecker
+from disk_model import Disk
 from history import READ_LAG_S, Event, History, Violation
 
 # docs/storage.md promises 103 read messages of 200 bytes. Unread ones may have displaced some.
 MIN_CONTROLLER_INBOX_COUNT = 50
-
-
-@dataclass
-class Disk:
-    epoch: int = 0
-    revocation_times: dict[int, float] = field(default_factory=dict)
-    inbox: list[int] = field(default_factory=list)
-    last_messages: dict[int, int] = field(default_factory=dict)
-    # Messages that were checked before a snapshot, and that the client reads again from it.
-    restored: set[int] = field(default_factory=set)
-    first_unread_index: int = sys.maxsize
 
 
 class SafetyChecker:
@@ -28,6 +18,8 @@ class SafetyChecker:
         self.history = history
         self.disks: dict[int, Disk] = defaultdict(Disk)
         self.snapshots: dict[int, Disk] = {}
+        self.backups: dict[str, set[int]] = {}  # The messages of each, by name.
+        self.starts: list[tuple[Event, int]] = []  # With the number of senders on the disk.
         self.signed_ids: set[int] = set()
         self.rotation_count = 0
         self.table_version = 0
@@ -44,11 +36,13 @@ class SafetyChecker:
             "epoch": self.check_epoch,
             "retire": self.check_retirement,
             "next_hops": self.check_next_hops,
+            "valve_deliver": self.check_valve_report,
+            "coverage": CoverageChecker(self.history).check_event,
         }
         for event in self.history.events:
             if event["event"] == "fault":
                 self.apply_fault(event)
-            elif event["event"] == "error":
+            elif event["event"] in ("error", "station_error"):
                 yield Violation("availability", "the node failed a valid request", event)
             elif event["event"] == "timeout":
                 yield Violation(event["promise"], "the expected state was not reached", event)
@@ -71,17 +65,36 @@ class SafetyChecker:
             elif fault["action"] == "free_inbox":
                 self.disks[node].first_unread_index = sys.maxsize
             elif fault["action"] == "snapshot":
-                self.snapshots[node] = deepcopy(self.disks[node])
-            elif fault.get("disk") == "snapshot":
-                disk = self.disks[node] = deepcopy(self.snapshots[node])
-                if fault.get("rereads_inbox"):
-                    disk.restored.update(disk.inbox)
-                    disk.inbox, disk.last_messages = [], {}
-            elif fault.get("disk", "keep") != "keep":
-                self.disks[node] = Disk()
+                self.take_snapshot(node, fault)
+            elif fault["action"] == "restart":
+                self.start_node(node, fault)
+
+    def take_snapshot(self, node: int, fault: Event) -> None:
+        sends = self.history.sends
+        disk = self.snapshots[node] = deepcopy(self.disks[node])
+        disk.outbox = [m for m in disk.outbox if sends[m].get("reply_s", sends[m]["t"]) < fault["t"]]
+        if "backup" in fault:
+            self.backups[fault["backup"]] = set(disk.inbox)
+
+    def start_node(self, node: int, fault: Event) -> None:
+        if fault.get("disk") == "snapshot":
+            disk = self.disks[node] = deepcopy(self.snapshots[node])
+            if fault.get("rereads_inbox"):
+                disk.restored.update(disk.inbox)
+                disk.inbox, disk.last_messages, disk.report_ids = [], {}, set()
+        elif fault.get("disk", "keep") != "keep":
+            self.disks[node] = Disk()
+            self.snapshots.get(node, Disk()).is_abandoned = True
+        self.starts.append((fault | {"node": node}, len(self.disks[node].sources)))
+
+    def check_valve_report(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        if (key := (event["source"], event["message_id"])) in disk.report_ids:
+            yield Violation("once_in_order", "the valve report is stored twice", event)
+        disk.report_ids.add(key)
 
     def check_send(self, event: Event, disk: Disk) -> Iterator[Violation]:
         if event["kind"] == "reading":
+            disk.outbox.append(event["message"])
             return  # It waits for the pump's successor: see check_held_readings.
         is_exempt = event["node"] in self.history.final.stolen or event.get("unconfirmed")
         if event["destination"] in disk.revocation_times and not is_exempt:
@@ -91,6 +104,8 @@ class SafetyChecker:
         source, message = event["source"], event["message"]
         is_duplicate = message in disk.inbox
         disk.inbox.append(message)
+        disk.read_times[message] = event["t"]
+        disk.sources.add(source)
         send = self.history.sends.get(message)
         expected = {"node": source, "digest": event["digest"]}
         if (
@@ -160,13 +175,17 @@ class SafetyChecker:
 
     def check_settlements(self) -> Iterator[Violation]:
         history = self.history
-        read_times = {event["message"]: event["t"] for event in history.by_type["deliver"][::-1]}
+        read_times: dict[tuple[int, int | None], float] = {}  # By message, and node or any.
+        for delivery in reversed(history.by_type["deliver"]):
+            for node in delivery["node"], None:
+                read_times[delivery["message"], node] = delivery["t"]
         for event in history.by_type["ack"] + history.by_type["fail"] + history.by_type["unknown"]:
             send = history.sends.get(event["message"])
             if send is None:
                 yield Violation("integrity", "settled a message that was never sent", event)
             elif event["event"] == "ack":
-                is_stored = self.is_read_in_time(event, read_times.get(event["message"]), send["t"])
+                read_s = read_times.get((event["message"], event.get("receiver")))
+                is_stored = self.is_read_in_time(event, read_s, send["t"])
                 if history.has_honest_ends(send) and not is_stored:
                     yield Violation("acknowledged_stored", "not in the inbox", event)
             elif history.must_be_kept(send) and not self.may_fail(send, event):
@@ -185,7 +204,7 @@ class SafetyChecker:
     def is_read_in_time(self, ack: Event, read_s: float | None, send_s: float) -> bool:
         if read_s is not None and read_s <= ack["t"] + READ_LAG_S:
             return True
-        destination = ack["destination"]
+        destination = ack.get("receiver", ack["destination"])
         return self.history.is_interrupted(destination, send_s, ack["t"] + READ_LAG_S) and (
             read_s is not None
             or self.history.has_lost_disk(destination, send_s)

@@ -1,0 +1,120 @@
+"""Compares a pump's coverage with the readings that were sent and those on its disk."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from disk_model import Disk
+from history import Event, History, Violation
+
+# Rounding at both ends, and the least latency of a route.
+SEND_TIME_TOLERANCE_S = 2.0
+# One for the outcome of a command, and one for the end of an opening.
+REPORTS_PER_COMMAND = 2
+# The streams of one boot share these digits.
+SERIES_DIGIT_COUNT = 13
+
+
+def is_in_interval(message_id: str | None, interval: Event) -> bool:
+    stream, _, sequence = (message_id or "").partition("-")
+    return stream[:SERIES_DIGIT_COUNT] == (interval["stream"] or "-")[:SERIES_DIGIT_COUNT] and (
+        0 <= int(sequence) - interval["first_sequence"] < interval["message_count"]
+    )
+
+
+def is_in_period(send: Event, interval: Event) -> bool:
+    return None not in (interval["from_s"], interval["to_s"]) and bool(
+        interval["from_s"] + SEND_TIME_TOLERANCE_S
+        < send["t"]
+        < interval["to_s"] - SEND_TIME_TOLERANCE_S
+    )
+
+
+class CoverageChecker:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.readings: dict[int, list[Event]] = defaultdict(list)  # With the unanswered ones.
+        for send in history.by_type["send"] + history.by_type["offer"]:
+            if send["kind"] == "reading":
+                self.readings[send["node"]].append(send)
+        self.deliveries = {(e["node"], e["message"]) for e in history.by_type["deliver"]}
+
+    def check_event(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        """`disk` holds all that the pump had stored when it answered, and perhaps more."""
+        stored = set(disk.inbox)
+        for controller, intervals in event["controllers"].items():
+            context = {name: event[name] for name in ("t", "request_s", "node")}
+            context["controller"] = int(controller)
+            for interval in intervals:
+                yield from self.check_interval(context | interval, disk, stored)
+            yield from self.check_missing_count(context, intervals, disk)
+        if event.get("is_final") and event["node"] not in self.history.final.stolen:
+            yield from self.check_final_coverage(event, disk)
+
+    def check_interval(self, interval: Event, disk: Disk, stored: set[int]) -> Iterator[Violation]:
+        history, state = self.history, interval["state"]
+        readings = [r for r in self.readings[interval["controller"]] if r["event"] == "send"]
+        members = [r for r in readings if is_in_interval(r.get("message_id"), interval)]
+        if state == "complete":
+            members += [reading for reading in readings if is_in_period(reading, interval)]
+            if absent := [reading for reading in members if reading["message"] not in stored]:
+                yield Violation("R1", f"lacks {len(absent)} readings, as {absent[0]}", interval)
+        elif state == "missing":
+            present = [r for r in members if self.is_stored_before(r, interval, disk)]
+            if present:
+                yield Violation("R2", f"holds {len(present)} readings, as {present[0]}", interval)
+        elif state == "elsewhere":
+            holder = interval["holder"]
+            if not history.has_lost_disk(holder) and not all(
+                (holder, reading["message"]) in self.deliveries for reading in members
+            ):
+                yield Violation("coverage_holder", "the holder lacks a reading", interval)
+        if (state == "missing" or interval["alarm"]) and not self.may_have_loss(interval):
+            yield Violation("false_alarm", "no disk was lost, and no node revoked", interval)
+
+    def is_stored_before(self, reading: Event, context: Event, disk: Disk) -> bool:
+        return disk.read_times.get(reading["message"], math.inf) < context["request_s"]
+
+    def may_have_loss(self, context: Event) -> bool:
+        history, controller = self.history, context["controller"]
+        stolen = history.get_conditions(context["t"]).stolen
+        return any(
+            node in stolen or history.has_lost_disk(node, end_s=context["t"])
+            for node in (controller, *history.pumps)
+        )
+
+    def check_missing_count(
+        self, context: Event, intervals: list[Event], disk: Disk
+    ) -> Iterator[Violation]:
+        """Valve reports count too. A restart of a pump can close any valve."""
+        history, controller, time_s = self.history, context["controller"], context["t"]
+        absent_count = sum(
+            reading["t"] < time_s and not self.is_stored_before(reading, context, disk)
+            for reading in self.readings[controller]
+        )
+        command_count = sum(
+            request["controller"] == controller and request["t"] < time_s
+            for request in history.by_type["valve_request"]
+        )
+        command_count += sum(len(history.list_restarts(pump, 0, time_s)) for pump in history.pumps)
+        missing_count = sum(i["message_count"] for i in intervals if i["state"] == "missing")
+        if missing_count > absent_count + REPORTS_PER_COMMAND * command_count:
+            yield Violation("R2", f"{missing_count} missing, {absent_count} absent", context)
+
+    def check_final_coverage(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        """Nothing is pending in the end, and each stored reading is in a `complete` interval."""
+        stored = set(disk.inbox)
+        for controller, readings in self.readings.items():
+            intervals = event["controllers"].get(str(controller), [])
+            context = {"node": event["node"], "controller": controller, "intervals": intervals}
+            if any(interval["state"] == "pending" for interval in intervals):
+                yield Violation("R5", "an interval is still pending", context)
+            complete = [interval for interval in intervals if interval["state"] == "complete"]
+            for reading in readings:
+                if (
+                    reading["message"] in stored
+                    and "message_id" in reading
+                    and not any(is_in_interval(reading["message_id"], i) for i in complete)
+                ):
+                    yield Violation("coverage_stored", f"it omits {reading}", context)
+                    break
