@@ -16,45 +16,31 @@ def run_promise_check(*arguments):
     return json.loads(subprocess.run(command, stdout=subprocess.PIPE, timeout=600).stdout)
 
 
-def test_promises_hold_on_real_processes(bin_directory, tmp_path):
-    options = ["--node-count", 22, "--duration-s", 20, "--power", "always_on"]
-    summary = run_promise_check("run", tmp_path / "run", "--bin-directory", bin_directory, *options)
+def test_promises_hold_on_real_processes_and_fail_under_mutation(bin_directory, tmp_path):
+    options = ["--bin-directory", bin_directory, "--duration-s", 25, "--power", "always_on"]
+    summary = run_promise_check("run", tmp_path / "run", *options)
     assert summary["violations"] == {}
-    assert summary["faults"].keys() >= {"kill", "pause", "empty", "partition", "revoke"}
-    assert summary["events"].keys() >= {"ack", "valve_deliver", "retry", "altered_order"}
-    assert summary["events"]["valve_report"] > 0
+    assert summary["faults"].keys() >= {"kill", "pause", "image", "partition", "revoke"}
+    assert summary["events"].keys() >= {"ack", "retry", "altered_order", "coverage", "export"}
+    assert summary["opening_count"] > 0
+    results = run_promise_check("mutate", tmp_path / "run")
+    assert results["undetected"] == []
+    assert len(results["detected"]) > 2 * len(results["not_applicable"])
 
 
 SEND = dict(t=1, event="send", node=2, destination=1, message=0, digest="aa", kind="reading")
+SEND["message_id"] = "5f0c2a9be1d04477-0"
 DELIVER = dict(t=2, event="deliver", node=1, source=2, message=0, digest="aa")
 ACK = dict(t=3, event="ack", node=2, destination=1, message=0)
 ADOPTION = dict(t=12, event="epoch", node=2, epoch=1, key_id="01")
-SAMPLE = dict(t=22, event="valve_sample", node=2, reply_s=22, open=True, remaining_s=9)
 RESTART = dict(t=6, event="fault", action="restart", nodes=[1], disk="empty")
 UNORDERED = DELIVER | {"event": "deliver_unordered"}
 DISK_LOSS = RESTART | dict(t=0.5, nodes=[2])
-VALVE_OPEN = dict(controller=2, command="a", action="open", duration_s=10, expires_s=25)
-UNCONFIRMED = dict(VALVE_OPEN, t=21.5, event="valve_command", node=1, command=None, expires_s=50)
-UNCONFIRMED_READ = dict(t=39, event="valve_deliver", node=2, command="b")
-PUMP_RESTART = RESTART | dict(t=21.6, disk="keep")
-LATE_SAMPLE = SAMPLE | dict(t=40, reply_s=40)
 RETRY = dict(t=30, event="retry", node=1, expected_id="a-1", message_id="a-1", duplicate=True)
 THIEF_SEND = SEND | dict(t=14, node=3, message=1)
 THIEF_DELIVER = DELIVER | dict(t=15, source=3, message=1)
 READING_TO_THIEF = SEND | dict(t=13, destination=3, message=1)
 COMMAND_TO_THIEF = READING_TO_THIEF | dict(node=1, kind="command")
-COMMAND_READ = dict(t=21, event="valve_deliver", node=2, command="a", command_id="a-1")
-OPEN = dict(t=20, event="valve_command", node=1, **VALVE_OPEN)
-OPEN_READ = dict(t=21, event="valve_deliver", node=2, command="a")
-OUTCOME = dict(t=200, event="valve_outcome", node=1, command="a", state="applied")
-CANCELLED = OUTCOME | {"state": "cancelled"}
-EXPIRED = OUTCOME | {"state": "expired"}
-OUTAGE = [
-    dict(t=19, event="fault", action="kill", nodes=[2]),
-    dict(t=20.9, event="fault", action="restart", nodes=[2], disk="keep"),
-]
-PAUSE = dict(t=20.1, event="fault", action="pause", nodes=[2])
-RESUME = PAUSE | dict(t=20.2, action="resume")
 REVOKE = dict(t=10, event="fault", action="revoke", nodes=[3])
 REPLACE = REVOKE | {"pump_id": 1}
 HELD_ACK = ACK | dict(t=15, destination=3, message=1)
@@ -62,38 +48,7 @@ THIEF_READ = DELIVER | dict(t=5, node=3, message=1)
 UNORDERED_AT_SUCCESSOR = [READING_TO_THIEF | {"t": 4}, UNORDERED | dict(t=14, message=1)]
 REFUSAL = SEND | dict(t=30, event="refuse", message=1, reason="storage_failure")
 FILL_DISK = dict(t=29, event="fault", action="fill_disk", nodes=[2])
-POSITION = dict(t=23, event="valve_position", node=1, controller=2, position="open")
-RUN = OPEN_READ | {"has_opened": True}
-REPORT = POSITION | dict(event="valve_report", reply_s=23, epoch=1, commands={})
-EARLIER_REPORT = REPORT | dict(t=15, reply_s=15, position="closed")
-UNKNOWN_REPORT = REPORT | dict(
-    t=20.2, reply_s=20.2, position="unknown", commands={"a": ["unknown", None]}
-)
-WITHOUT_CONTACT = [SEND, DELIVER, ACK, SAMPLE, OUTCOME]
-APPLIED_REPORT = REPORT | {"commands": {"a": ["applied", "duration"]}}
-RESTART_REPORT = REPORT | {"commands": {"a": ["applied", "restart"]}}
-SNAPSHOT = dict(t=24, event="fault", action="snapshot", nodes=[2])
-RESTORE = RESTART | dict(t=28, nodes=[2], disk="snapshot")
-PUMP_RESTORE = [SNAPSHOT | dict(t=18, nodes=[1]), RESTART | dict(t=19, disk="snapshot")]
-LATER_START = RESTART | dict(t=20.5, disk="keep")
 MOVE = dict(t=9, event="fault", action="assign", nodes=[2], pump_id=4)
-LOAN = [MOVE, MOVE | dict(t=21, pump_id=1)]
-UNSTORED_CLOSE = [
-    OPEN | dict(t=23, command="c", action="close"),
-    REPORT | dict(t=24, reply_s=24, position="unknown", commands={"c": ["applied", None]}),
-    OUTCOME | dict(command="c"),
-]
-ADOPTED_MOVE = [MOVE | {"t": 24}, ADOPTION | {"t": 24.5}]
-LATE_MOVE = [MOVE | {"t": 30}, ADOPTION | {"t": 30.5}]
-PUMP_KILL = OUTAGE[0] | dict(t=24.5, nodes=[1])
-UNKNOWN = OUTCOME | {"state": "unknown"}
-CLOSED_SAMPLE = SAMPLE | dict(t=25, reply_s=25, open=False, remaining_s=0)
-OPEN_SAMPLE = CLOSED_SAMPLE | dict(open=True, remaining_s=6)
-FOREIGN_CLOSE = [
-    OPEN | dict(t=15, node=4, command="c", action="close"),
-    OPEN_READ | dict(t=16, command="c"),
-    OUTCOME | dict(node=4, command="c"),
-]
 LOCKOUT = dict(t=13, event="lockout", node=1, answer="Yes", complete=True, epoch=1, revoked=[3])
 SUBMIT = REVOKE | dict(event="submit_reply", node=1, request_s=10, epoch=1, revoked=[3])
 STORED = dict(t=10.5, event="stored_revocations", node=2, epoch=0, revoked=[])
@@ -106,10 +61,7 @@ VALID_HISTORY = [
     *(dict(t=11, event="revocation", node=node, revoked=[3]) for node in (1, 2)),
     ADOPTION | {"node": 1},
     ADOPTION,
-    OPEN,
-    OPEN_READ,
-    SAMPLE,
-    OUTCOME,
+    dict(t=200, event="next_hops", node=1, next_hops=[]),
 ]
 
 
@@ -119,18 +71,6 @@ def check_history(directory, removed, added, *options):
     events.sort(key=lambda event: event["t"])
     (directory / "history.jsonl").write_text("\n".join(map(json.dumps, events)))
     return run_promise_check("check", directory, *options)["violations"].keys()
-
-
-def create_close(time_s, read_s, state="applied"):
-    return [
-        OPEN | dict(t=time_s, command="c", action="close"),
-        OPEN_READ | dict(t=read_s, command="c"),
-        OUTCOME | dict(command="c", state=state),
-    ]
-
-
-def create_outage(time_s):
-    return [OUTAGE[0] | {"t": time_s}, OUTAGE[1] | {"t": time_s + 0.4}]
 
 
 def create_late_thief_read(disk_loss_s):
@@ -157,7 +97,7 @@ def create_late_thief_read(disk_loss_s):
         ([ACK], [ACK | {"event": "fail"}], {"no_loss"}),
         ([ACK], [], {"traffic_flows"}),
         ([], [dict(t=5, event="inbox", node=1, is_pump=True, messages=[])], {"durability"}),
-        ([], [RESTART], {"pump_refill"}),
+        ([], [RESTART], {"R5"}),
         ([], [COMMAND_TO_THIEF], {"revoked_excluded"}),
         (
             [],
@@ -169,94 +109,6 @@ def create_late_thief_read(disk_loss_s):
         ([], [ADOPTION | {"key_id": "02"}], {"key_agreement"}),
         ([], [dict(t=9, event="revocation", node=1, revoked=[3])], {"orders_authentic"}),
         ([ADOPTION], [ADOPTION | {"t": 72}], {"adoption_deadline"}),
-        ([], [SAMPLE | dict(t=27, reply_s=27)], {"valve_closed"}),
-        ([SAMPLE], [SAMPLE | {"open": False}], {"valve_open"}),
-        ([], [UNCONFIRMED], {"valve_outcome"}),
-        ([], [UNCONFIRMED, PUMP_RESTART, UNCONFIRMED_READ, LATE_SAMPLE], set()),
-        ([], [UNCONFIRMED, PUMP_RESTART, LATE_SAMPLE], {"valve_closed"}),
-        ([SAMPLE], [UNCONFIRMED, PUMP_RESTART, SAMPLE | {"open": False}], {"valve_open"}),
-        ([SAMPLE, OUTCOME], [CANCELLED, *create_close(20.5, 23)], set()),
-        ([OUTCOME], [CANCELLED, *create_close(20.5, 23)], {"valve_closed"}),
-        ([SAMPLE, OUTCOME], [CANCELLED, *create_close(22, 23)], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME, OPEN_READ], [CANCELLED], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME, OPEN_READ], [CANCELLED, *create_close(150, 151)], {"valve_outcome"}),
-        ([], [*OUTAGE, *create_close(20.5, 23)], {"valve_outcome"}),
-        ([], create_close(23, 24, "expired"), {"valve_outcome"}),
-        ([], create_close(23, 150), {"valve_outcome"}),
-        ([SAMPLE, OUTCOME, OPEN_READ], [EXPIRED, OPEN_READ | {"t": 25}], set()),
-        ([SAMPLE, OUTCOME], [EXPIRED], {"valve_outcome"}),
-        ([OUTCOME, OPEN_READ], [EXPIRED, RUN, SNAPSHOT, RESTORE], {"valve_outcome"}),
-        ([OUTCOME], [OUTCOME | {"state": "stored"}, SNAPSHOT, RESTORE], {"valve_outcome"}),
-        ([OPEN_READ], [RUN, SNAPSHOT, RESTORE, RUN | {"t": 29}], set()),
-        ([OPEN_READ], [SNAPSHOT | {"t": 15}, RUN, RESTORE, RUN | {"t": 29}], {"valve_once"}),
-        ([], [APPLIED_REPORT, APPLIED_REPORT | {"t": 24}], set()),
-        ([], [APPLIED_REPORT, REPORT | {"commands": {"a": ["unknown", None]}}], {"valve_final"}),
-        ([], [APPLIED_REPORT, RESTART_REPORT], {"valve_final"}),
-        (
-            [],
-            [REPORT | {"position": "closed"}, SAMPLE | dict(t=24, reply_s=24, remaining_s=7)],
-            {"valve_position"},
-        ),
-        ([], [MOVE, POSITION | {"position": "unknown"}], set()),
-        ([SAMPLE, OUTCOME, OPEN_READ], [MOVE, CANCELLED], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME, OPEN_READ], [*LOAN, ADOPTION | dict(t=22, node=1), CANCELLED], set()),
-        ([SAMPLE, OUTCOME, OPEN_READ], [*LOAN, CANCELLED], {"valve_outcome"}),
-        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, *ADOPTED_MOVE], set()),
-        ([], [*UNSTORED_CLOSE, OPEN_SAMPLE, *ADOPTED_MOVE], {"valve_outcome"}),
-        ([], [*UNSTORED_CLOSE, LATE_SAMPLE | {"open": False}, *ADOPTED_MOVE], {"valve_outcome"}),
-        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE], {"valve_outcome"}),
-        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, *LATE_MOVE], {"valve_outcome"}),
-        (
-            [],
-            [*UNSTORED_CLOSE, CLOSED_SAMPLE, *LATE_MOVE, PUMP_KILL, PUMP_RESTART | {"t": 31}],
-            set(),
-        ),
-        (
-            [],
-            [*UNSTORED_CLOSE, CLOSED_SAMPLE, *LATE_MOVE, PUMP_KILL, PUMP_RESTART | {"t": 27}],
-            {"valve_outcome"},
-        ),
-        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, MOVE | {"t": 40}], {"valve_outcome"}),
-        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, *LOAN, ADOPTED_MOVE[1]], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [CANCELLED, *PUMP_RESTORE, LATER_START], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [CANCELLED, LATER_START], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [UNKNOWN, *create_outage(20.5)], set()),
-        ([SAMPLE, OUTCOME], [UNKNOWN, PAUSE, *create_outage(20.5)], set()),
-        ([OUTCOME], [UNKNOWN, *create_outage(20.1)], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [UNKNOWN, PAUSE, RESUME, *create_outage(100)], {"valve_outcome"}),
-        (
-            [SAMPLE, OUTCOME, OPEN_READ],
-            [UNKNOWN, *create_outage(20.1), OPEN_READ | {"t": 40}],
-            {"valve_outcome"},
-        ),
-        ([SAMPLE, OUTCOME], [UNKNOWN, *create_outage(22)], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [UNKNOWN, *OUTAGE], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, *OUTAGE, CANCELLED], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, CANCELLED], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [MOVE | {"pump_id": 1}, *OUTAGE, CANCELLED], set()),
-        ([SAMPLE, OUTCOME], [MOVE | {"pump_id": 1}, CANCELLED], {"valve_outcome"}),
-        (
-            [SAMPLE, OUTCOME],
-            [MOVE | {"pump_id": 1}, EARLIER_REPORT, *OUTAGE, CANCELLED],
-            {"valve_outcome"},
-        ),
-        (
-            [SAMPLE, OUTCOME],
-            [MOVE | {"pump_id": 1}, EARLIER_REPORT, LATER_START | {"t": 17}, *OUTAGE, CANCELLED],
-            {"valve_outcome"},
-        ),
-        (
-            [SAMPLE, OUTCOME],
-            [MOVE | {"pump_id": 1}, EARLIER_REPORT, *PUMP_RESTORE, *OUTAGE, CANCELLED],
-            set(),
-        ),
-        (WITHOUT_CONTACT, [UNKNOWN, LATER_START], set()),
-        (WITHOUT_CONTACT, [UNKNOWN, LATER_START, EARLIER_REPORT], {"valve_outcome"}),
-        (WITHOUT_CONTACT, [UNKNOWN, LATER_START, UNKNOWN_REPORT], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [UNKNOWN, LATER_START], {"valve_outcome"}),
-        ([], [MOVE, POSITION], {"valve_position"}),
-        ([], [MOVE, MOVE | {"pump_id": 1}, POSITION | {"position": "unknown"}], {"valve_position"}),
-        ([SAMPLE, OUTCOME, OPEN], [EXPIRED, OPEN | {"expires_s": 320}], {"valve_outcome"}),
         ([], [READING_TO_THIEF], set()),
         ([], [READING_TO_THIEF | {"event": "refuse"}], {"traffic_flows"}),
         ([], [READING_TO_THIEF, HELD_ACK | {"event": "fail"}], {"no_loss"}),
@@ -271,7 +123,7 @@ def create_late_thief_read(disk_loss_s):
                 HELD_ACK | {"t": 6},
                 REPLACE,
             ],
-            {"pump_refill"},
+            {"R5"},
         ),
         (
             [],
@@ -290,8 +142,7 @@ def create_late_thief_read(disk_loss_s):
         ([], [REFUSAL], {"traffic_flows"}),
         ([], [REFUSAL, FILL_DISK], set()),
         ([], [REFUSAL | dict(reason="outbox_full", queued_count=1000)], {"traffic_flows"}),
-        ([], [POSITION, LOCKOUT, SUBMIT | {"stored_by": [2]}], set()),
-        ([], [POSITION | {"position": "closed"}], {"valve_position"}),
+        ([], [LOCKOUT, SUBMIT | {"stored_by": [2]}], set()),
         ([], [LOCKOUT | {"t": 11.5}], {"lockout_true"}),
         ([], [SUBMIT | {"stored_by": [3]}], {"submit_confirmed"}),
         ([], [SUBMIT | {"stored_by": [2]}, STORED], {"submit_confirmed", "submit_survives"}),
@@ -299,16 +150,7 @@ def create_late_thief_read(disk_loss_s):
         ([], [RETRY | {"message_id": "a-2"}], {"request_id"}),
         ([], [dict(t=9, event="altered_order", node=1, code=None)], {"orders_authentic"}),
         ([], [THIEF_SEND | dict(message=n, message_id="a-1") for n in (1, 2)], {"message_id"}),
-        ([], [COMMAND_READ, COMMAND_READ], {"once_in_order"}),
         ([], [RESTART | {"t": 13}, DELIVER | {"t": 14}, THIEF_SEND, THIEF_DELIVER], {"catch_up"}),
-        (
-            [],
-            [
-                dict(t=21.2, event="fault", action="revoke", nodes=[2]),
-                dict(t=21.5, event="revocation", node=2, revoked=[2]),
-            ],
-            {"valve_closed"},
-        ),
     ],
 )
 def test_checker_reports_the_violated_promise(tmp_path, removed, added, expected):
@@ -319,7 +161,7 @@ def test_checker_reports_the_violated_promise(tmp_path, removed, added, expected
     ("removed", "added", "expected"),
     [
         ([ACK, ADOPTION], [ADOPTION | {"t": 72}], set()),
-        ([], [RESTART], {"pump_refill"}),
+        ([], [RESTART], {"R5"}),
         ([], [ADOPTION | {"key_id": "02"}], {"key_agreement"}),
         ([], [dict(t=10, event="submit_failure", node=1)], {"submit_available"}),
         ([], [LOCKOUT | {"complete": False}], {"lockout_completes"}),
@@ -334,3 +176,136 @@ def test_node_without_a_route_is_exempt_only_if_it_is_named(tmp_path):
     expected = {"adoption_deadline", "key_agreement", "traffic_flows"}
     assert check_history(tmp_path, [], added) == expected
     assert check_history(tmp_path, [], added, "--disconnected", 4) == set()
+
+
+def create_request(time_s, action, name, **fields):
+    request = dict(t=time_s, reply_s=time_s + 0.01, event="valve_request", node=1, controller=2)
+    return request | dict(action=action, request_id=name, command=f"2/{name}", duplicate=False) | fields
+
+
+def create_report(time_s, request, state, position="unknown", **fields):
+    command = dict(action=request["action"], duration_s=request.get("duration_s"), state=state)
+    command |= dict(closed_by=None, late_outcome=None) | fields
+    report = dict(t=time_s, reply_s=time_s, event="valve_report", node=1, controller=2, epoch=1)
+    commands = {request["command"]: command}
+    return report | dict(position=position, observed_s=time_s, version="v-1", commands=commands)
+
+
+def create_sample(time_s, last_s, remaining_s=0):
+    times = dict(t=time_s, reply_s=time_s, last_s=last_s)
+    return times | dict(event="valve_sample", node=2, open=remaining_s > 0, remaining_s=remaining_s)
+
+
+OPEN = create_request(20, "open", "a", duration_s=3600, expiry_s=30)
+CONDITION = dict(if_version="v-1", condition="token", version_request_s=19, version_s=19)
+OPEN_RETRY = OPEN | dict(t=40, reply_s=40, node=4, command="2/b")
+CLOSE = create_request(30, "close", "c")
+OPENING = create_sample(21, 30, remaining_s=3600)
+CLOSED = create_sample(31, 40)
+RERUN = [create_sample(41, 42, remaining_s=3600), create_sample(43, 200)]
+OPEN_REPORT = create_report(22, OPEN, "applied", "open")
+CLOSE_REPORT = create_report(32, CLOSE, "applied", "closed")
+FINAL_REPORT = CLOSE_REPORT | dict(t=199, reply_s=199, observed_s=199, commands={})
+OUTCOME = dict(t=199, event="valve_outcome", node=1, controller=2, command="2/a", state="applied")
+VALVE_HISTORY = [OPEN, OPENING, OPEN_REPORT, CLOSE, CLOSED, CLOSE_REPORT, FINAL_REPORT, OUTCOME]
+CONTROLLER_BOOT = RESTART | dict(t=20.5, nodes=[2], disk="keep")
+LATER_CLOSE = create_request(42, "close", "d", node=4)
+LOST_CONTROLLER_DISK = [RESTART | dict(t=35, nodes=[2]), *RERUN, LATER_CLOSE]
+
+
+@pytest.mark.parametrize(
+    ("removed", "added", "expected"),
+    [
+        ([], [], set()),
+        ([], [OPEN_RETRY, *RERUN, LATER_CLOSE], {"V1"}),
+        ([], [OPEN_RETRY, *LOST_CONTROLLER_DISK], set()),
+        (
+            [OPEN],
+            [OPEN | CONDITION, OPEN_RETRY | CONDITION, *LOST_CONTROLLER_DISK],
+            {"V1", "V2", "valve_version"},
+        ),
+        ([OPENING, CLOSED], [OPENING | {"last_s": 33}, CLOSED | {"t": 34}], {"V2", "valve_position"}),
+        ([OPEN_REPORT], [create_report(31, OPEN, "cancelled")], {"V3"}),
+        ([OPEN_REPORT, OPENING], [create_report(31, OPEN, "cancelled")], set()),
+        (
+            [OPEN_REPORT, OPENING],
+            [create_report(31, OPEN, "expired"), dict(t=21, event="valve_run", node=2, message_id="a")],
+            {"V3"},
+        ),
+        ([OUTCOME], [OUTCOME | {"state": "queued"}], {"V4"}),
+        ([OUTCOME], [OUTCOME | {"state": "absent"}], {"V4"}),
+        ([CLOSE_REPORT], [create_report(150, CLOSE, "applied")], {"V4"}),
+        ([], [CONTROLLER_BOOT], {"valve_barrier"}),
+        ([OPEN_REPORT, OPENING], [CONTROLLER_BOOT, create_report(22, OPEN, "cancelled")], set()),
+        ([OPEN_REPORT, OPENING], [create_report(22, OPEN, "cancelled")], {"valve_outcome"}),
+        ([OPEN_REPORT, OPENING], [create_report(22, OPEN, "expired")], {"valve_outcome"}),
+        ([OPEN_REPORT], [create_report(22, OPEN, "unknown")], {"valve_outcome"}),
+        ([OPENING], [], {"valve_outcome"}),
+        ([CLOSE_REPORT], [create_report(32, CLOSE, "expired")], {"valve_outcome"}),
+        ([], [create_report(23, OPEN, "unknown")], {"valve_final"}),
+        ([], [create_report(t, OPEN, "applied", closed_by=str(t)) for t in (33, 34)], {"valve_final"}),
+        ([OPEN], [OPEN | {"reason": "version_conflict"} | CONDITION], {
+            "valve_closed", "valve_outcome", "valve_version"
+        }),
+        ([OPEN], [OPEN | {"expiry_s": 0.5}], {"valve_closed"}),
+        ([], [dict(t=25, event="revocation", node=2, revoked=[2]), REVOKE | {"nodes": [2]}], {
+            "valve_closed"
+        }),
+        ([OPENING], [OPENING | {"last_s": 23}, create_sample(24, 25)], {"valve_open"}),
+        ([], [FINAL_REPORT | dict(t=25, reply_s=25, observed_s=20)], {"valve_position"}),
+        ([FINAL_REPORT], [FINAL_REPORT | {"position": "open"}], {"valve_position"}),
+        ([FINAL_REPORT], [FINAL_REPORT | {"position": "unknown"}], {"valve_position"}),
+        ([], [MOVE | {"t": 40}], {"valve_position"}),
+        ([FINAL_REPORT], [MOVE | {"t": 40}, FINAL_REPORT | {"position": "unknown"}], set()),
+        ([], [CLOSE | dict(t=50, command="2/e")], {"request_id"}),
+        ([], [create_request(50, "close", "e", reason="outbox_full")], {"traffic_flows"}),
+        ([], [dict(t=50, event="valve_request", node=1, controller=2, action="cancel", request_id="e")], {
+            "availability"
+        }),
+    ],
+)
+def test_checker_reports_the_violated_valve_promise(tmp_path, removed, added, expected):
+    added = [event for event in VALVE_HISTORY if event not in removed] + added
+    assert check_history(tmp_path, [], added) == expected
+
+
+def create_coverage(state, time_s=8, is_final=False, **fields):
+    interval = dict(state=state, stream="5f0c2a9be1d04477", first_sequence=0, message_count=1)
+    interval |= dict(from_s=None, to_s=None, holder=1, alarm=None) | fields
+    answer = dict(t=time_s, request_s=time_s, event="coverage", node=1, is_final=is_final)
+    return answer | {"controllers": {"2": [interval]}}
+
+
+BOTH_DISKS_LOST = RESTART | {"nodes": [1, 2]}
+ROW = dict(controller=2, message=0, digest="aa", sent_s=1, received_s=2)
+EXPORT = dict(t=199, event="export", pumps=[1], backups=[], rows=[ROW])
+READER = dict(t=199, event="cursor_reader", node=1, has_boot=True, messages=[0])
+
+
+@pytest.mark.parametrize(
+    ("removed", "added", "expected"),
+    [
+        ([], [create_coverage("complete", is_final=True), EXPORT, READER], set()),
+        ([], [BOTH_DISKS_LOST, create_coverage("complete")], {"R1"}),
+        (
+            [],
+            [BOTH_DISKS_LOST, create_coverage("complete", first_sequence=9, from_s=-5, to_s=5)],
+            {"R1"},
+        ),
+        ([], [BOTH_DISKS_LOST, create_coverage("missing", alarm="readings_lost")], set()),
+        ([], [DISK_LOSS, create_coverage("missing")], {"R2"}),
+        ([], [BOTH_DISKS_LOST, create_coverage("missing", message_count=4)], {"R2"}),
+        ([ACK], [ACK | {"receiver": 4}], {"acknowledged_stored"}),
+        ([], [create_coverage("pending", is_final=True)], {"R5", "coverage_stored"}),
+        ([], [create_coverage("unverified", is_final=True, stream=None)], {"coverage_stored"}),
+        ([], [create_coverage("elsewhere", holder=4)], {"coverage_holder"}),
+        ([], [create_coverage("unverified", alarm="readings_unverified")], {"false_alarm"}),
+        ([], [READER | {"messages": []}], {"cursor"}),
+        ([], [EXPORT | {"rows": []}], {"export"}),
+        ([], [EXPORT | {"rows": [ROW, ROW]}], {"export"}),
+        ([], [EXPORT | {"rows": [ROW | {"digest": "bb"}]}], {"export"}),
+        ([], [EXPORT | {"rows": [ROW | {"sent_s": -5}]}], {"send_time"}),
+    ],
+)
+def test_checker_reports_the_violated_reading_promise(tmp_path, removed, added, expected):
+    assert check_history(tmp_path, removed, added) == expected

@@ -102,7 +102,7 @@ def parse_options() -> argparse.Namespace:
         metavar="ID",
         help="nodes that the field, or its stopped and revoked nodes, leave without a path",
     )
-    mutate = commands.add_parser("mutate", help="falsify the output of `run`, and check each result")
+    mutate = commands.add_parser("mutate", help="show that the checks fail on altered copies")
     mutate.add_argument("directory", type=Path)
     return parser.parse_args()
 

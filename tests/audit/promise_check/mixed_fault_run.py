@@ -1,4 +1,4 @@
-"""Concurrent faults of every kind in a small mesh, in which a few controllers send most readings."""
+"""Concurrent faults of every kind in a small mesh, where a few controllers send most readings."""
 
 import asyncio
 import math
@@ -10,7 +10,6 @@ from collections.abc import Awaitable, Callable
 from fault_run import FORMATION_S, FaultRun
 from process_mesh import PUMPS, ProcessMesh
 
-# Without the last one, whose valve gets no command, so that its counts of readings are exact.
 BUSY_WEIGHTS = (12, 6, 3)
 # More than an outbox holds, so that a lost pump disk leaves readings missing.
 WRAPPING_READING_COUNT = 1400
@@ -34,16 +33,17 @@ class MixedFaultRun(FaultRun):
         generator.shuffle(others)
         # It takes the orders and never fails, so no order is lost with all its holders.
         self.via = others.pop()
-        self.silent_valve, *self.commanded = others
+        # Its valve gets no command, so that few valve reports blur its count of readings.
+        self.counted, *self.commanded = others
         self.victims = others
-        self.weights = dict(zip(self.commanded, BUSY_WEIGHTS)) | {self.silent_valve: 6}
+        self.weights = dict(zip(self.commanded, BUSY_WEIGHTS)) | {self.counted: 6}
         self.locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self.end_time = 0.0
 
     async def inject_faults(self) -> None:
         for node in (*PUMPS, *self.victims):
             await self.take_snapshot(node)
-        await self.wrap_outbox(self.silent_valve)
+        await self.wrap_outbox(self.counted)
         await self.roll_back_isolated_pump()
         self.end_time = time.monotonic() + self.duration_s
         await asyncio.gather(
@@ -73,7 +73,7 @@ class MixedFaultRun(FaultRun):
     async def roll_back_isolated_pump(self) -> None:
         """The pump returns from before a revocation, and hears only the thief and one controller.
 
-        Neither of those has the order. The pump must close the second one's valve, and nothing else.
+        Neither has the order. The pump must close the second one's valve, and do nothing else.
         """
         mesh, pump = self.mesh, self.isolated_pump
         await self.open_valve(self.neighbor)

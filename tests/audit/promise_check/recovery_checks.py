@@ -24,7 +24,9 @@ def check_refill(safety: SafetyChecker, disconnected: set[int]) -> Iterator[Viol
     for node in honest_nodes:
         for message in disks[node].outbox[-MIN_LOGGED_COUNT:]:
             send = history.sends[message]
-            is_due = message in history.ack_times or "message_id" in send or send.get("unconfirmed")
+            # check_traffic covers the others.
+            is_due = message in history.ack_times or send.get("unconfirmed")
+            is_due = is_due or ("message_id" in send and history.has_lost_disk(node, send["t"]))
             if (
                 is_due
                 and message not in stored

@@ -45,7 +45,7 @@ def check_limits(history: History, opening: Opening) -> Iterator[Violation]:
 
 
 def check_run_count(history: History, valve: Valve, opening: Opening) -> Iterator[Violation]:
-    """V1 and V3. Without `if_version`, a retry can be a new command if the controller lost a disk."""
+    """V1 and V3. Without `if_version`, a retry is a new command after the controller's disk loss."""
     request, sample = opening.attempts[0], opening.sample
     runs = [run for run in valve.list_runs(request["duration_s"]) if run.sample["t"] <= sample["t"]]
     if len(runs) > 1 and (
