@@ -180,7 +180,8 @@ def test_node_without_a_route_is_exempt_only_if_it_is_named(tmp_path):
 
 def create_request(time_s, action, name, **fields):
     request = dict(t=time_s, reply_s=time_s + 0.01, event="valve_request", node=1, controller=2)
-    return request | dict(action=action, request_id=name, command=f"2/{name}", duplicate=False) | fields
+    request |= dict(action=action, request_id=name, command=f"2/{name}", duplicate=False)
+    return request | fields
 
 
 def create_report(time_s, request, state, position="unknown", **fields):
@@ -208,6 +209,10 @@ CLOSE_REPORT = create_report(32, CLOSE, "applied", "closed")
 FINAL_REPORT = CLOSE_REPORT | dict(t=199, reply_s=199, observed_s=199, commands={})
 OUTCOME = dict(t=199, event="valve_outcome", node=1, controller=2, command="2/a", state="applied")
 VALVE_HISTORY = [OPEN, OPENING, OPEN_REPORT, CLOSE, CLOSED, CLOSE_REPORT, FINAL_REPORT, OUTCOME]
+INBOX_ENTRY = dict(t=21, event="valve_run", node=2, message_id="a")
+UNANSWERED = dict(t=50, event="valve_request", node=1, controller=2, action="close", request_id="e")
+OWN_REVOCATION = [REVOKE | {"nodes": [2]}, dict(t=25, event="revocation", node=2, revoked=[2])]
+CLOSED_BY = [create_report(33, OPEN, "applied", closed_by=name) for name in ("restart", "failsafe")]
 CONTROLLER_BOOT = RESTART | dict(t=20.5, nodes=[2], disk="keep")
 LATER_CLOSE = create_request(42, "close", "d", node=4)
 LOST_CONTROLLER_DISK = [RESTART | dict(t=35, nodes=[2]), *RERUN, LATER_CLOSE]
@@ -224,14 +229,14 @@ LOST_CONTROLLER_DISK = [RESTART | dict(t=35, nodes=[2]), *RERUN, LATER_CLOSE]
             [OPEN | CONDITION, OPEN_RETRY | CONDITION, *LOST_CONTROLLER_DISK],
             {"V1", "V2", "valve_version"},
         ),
-        ([OPENING, CLOSED], [OPENING | {"last_s": 33}, CLOSED | {"t": 34}], {"V2", "valve_position"}),
+        (
+            [OPENING, CLOSED],
+            [OPENING | {"last_s": 33}, CLOSED | {"t": 34}],
+            {"V2", "valve_position"},
+        ),
         ([OPEN_REPORT], [create_report(31, OPEN, "cancelled")], {"V3"}),
         ([OPEN_REPORT, OPENING], [create_report(31, OPEN, "cancelled")], set()),
-        (
-            [OPEN_REPORT, OPENING],
-            [create_report(31, OPEN, "expired"), dict(t=21, event="valve_run", node=2, message_id="a")],
-            {"V3"},
-        ),
+        ([OPEN_REPORT, OPENING], [create_report(31, OPEN, "expired"), INBOX_ENTRY], {"V3"}),
         ([OUTCOME], [OUTCOME | {"state": "queued"}], {"V4"}),
         ([OUTCOME], [OUTCOME | {"state": "absent"}], {"V4"}),
         ([CLOSE_REPORT], [create_report(150, CLOSE, "applied")], {"V4"}),
@@ -243,14 +248,14 @@ LOST_CONTROLLER_DISK = [RESTART | dict(t=35, nodes=[2]), *RERUN, LATER_CLOSE]
         ([OPENING], [], {"valve_outcome"}),
         ([CLOSE_REPORT], [create_report(32, CLOSE, "expired")], {"valve_outcome"}),
         ([], [create_report(23, OPEN, "unknown")], {"valve_final"}),
-        ([], [create_report(t, OPEN, "applied", closed_by=str(t)) for t in (33, 34)], {"valve_final"}),
-        ([OPEN], [OPEN | {"reason": "version_conflict"} | CONDITION], {
-            "valve_closed", "valve_outcome", "valve_version"
-        }),
+        ([], CLOSED_BY, {"valve_final"}),
+        (
+            [OPEN],
+            [OPEN | CONDITION | {"reason": "version_conflict"}],
+            {"valve_closed", "valve_outcome", "valve_version"},
+        ),
         ([OPEN], [OPEN | {"expiry_s": 0.5}], {"valve_closed"}),
-        ([], [dict(t=25, event="revocation", node=2, revoked=[2]), REVOKE | {"nodes": [2]}], {
-            "valve_closed"
-        }),
+        ([], OWN_REVOCATION, {"valve_closed"}),
         ([OPENING], [OPENING | {"last_s": 23}, create_sample(24, 25)], {"valve_open"}),
         ([], [FINAL_REPORT | dict(t=25, reply_s=25, observed_s=20)], {"valve_position"}),
         ([FINAL_REPORT], [FINAL_REPORT | {"position": "open"}], {"valve_position"}),
@@ -259,9 +264,7 @@ LOST_CONTROLLER_DISK = [RESTART | dict(t=35, nodes=[2]), *RERUN, LATER_CLOSE]
         ([FINAL_REPORT], [MOVE | {"t": 40}, FINAL_REPORT | {"position": "unknown"}], set()),
         ([], [CLOSE | dict(t=50, command="2/e")], {"request_id"}),
         ([], [create_request(50, "close", "e", reason="outbox_full")], {"traffic_flows"}),
-        ([], [dict(t=50, event="valve_request", node=1, controller=2, action="cancel", request_id="e")], {
-            "availability"
-        }),
+        ([], [UNANSWERED], {"availability"}),
     ],
 )
 def test_checker_reports_the_violated_valve_promise(tmp_path, removed, added, expected):

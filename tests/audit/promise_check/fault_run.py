@@ -217,6 +217,6 @@ class FaultRun(ABC):
         for client in self.mesh.clients.values():
             client.retry_commands()
             await asyncio.wait_for(client.request_stored_state().wait(), DRAIN_TIMEOUT_S)
-            messages = sorted(client.resumed_messages)
-            client.record_event("cursor_reader", interface="socket", has_boot=True, messages=messages)
+            fields = {"has_boot": True, "messages": sorted(client.resumed_messages)}
+            client.record_event("cursor_reader", interface="socket", **fields)
         await self.mesh.record_export()

@@ -133,12 +133,12 @@ class History:
                 is_moved_singly |= send["node"] in move["nodes"]
         return destinations
 
-    def find_last_pump(self, controller: int) -> int | None:
-        """Returns the pump of `controller` after all moves, or None if it has sent no reading."""
+    def find_pump(self, controller: int, time_s: float) -> int | None:
+        """Returns the pump of `controller` by the moves so far, or None if it sends no reading."""
         if (pump := self.identity_pumps.get(controller)) is None:
             return None
         reading = {"kind": "reading", "node": controller, "destination": pump}
-        return self.list_destinations(reading, self.end_s)[-1]
+        return self.list_destinations(reading, time_s)[-1]
 
     def is_moved(self, controller: int, pump: int, start_s: float, end_s: float) -> bool:
         """Returns whether a move of `controller` away from `pump` spreads between the times."""

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 
 from fault_run import FORMATION_S, FaultRun
+from history import ADOPTION_DEADLINE_S
 from process_mesh import PUMPS, ProcessMesh
 
 BUSY_WEIGHTS = (12, 6, 3)
@@ -80,15 +81,16 @@ class MixedFaultRun(FaultRun):
         await self.take_snapshot(pump)
         await mesh.cut_links([self.thief, self.neighbor])
         self.thieves.append(self.thief)
-        epoch = mesh.clients[pump].epoch
+        client = mesh.clients[pump]
+        epoch = client.epoch
         await mesh.submit_order([self.thief], self.via)
-        await self.wait_until(lambda: mesh.clients[pump].epoch > epoch, 60, "adoption_deadline", pump)
+        await self.wait_until(lambda: client.epoch > epoch, ADOPTION_DEADLINE_S, "adoption", pump)
         await mesh.kill_node(pump)
         async with mesh.suspend_node(self.thief), mesh.suspend_node(self.neighbor):
             await mesh.heal_links()
             await mesh.cut_links([pump, self.thief, self.neighbor])
         await mesh.start_node(pump, "snapshot")
-        self.valves.open_valve(mesh.clients[pump], self.thief)
+        self.valves.open_valve(client, self.thief)
         await self.close_valve(self.neighbor)
         for _ in range(4):
             self.send_reading(self.thief)

@@ -94,7 +94,7 @@ def report_stored_readings_as_unverified(history: History) -> None:
 
 
 def raise_alarm_before_faults(history: History) -> None:
-    [*_, (*_, interval)] = list_intervals(history, "unverified")
+    *_, interval = next(reversed(list(list_intervals(history, "unverified"))))
     interval["alarm"] = "readings_unverified"
 
 
@@ -120,7 +120,8 @@ def reverse_exported_rows(history: History) -> None:
 def store_reading_before_confirmation(history: History) -> None:
     """The first pump that restarts is the isolated one."""
     start = next(f for f in history.by_type["fault"] if f["action"] == "restart")
-    send = next(s for s in history.by_type["send"] if s["t"] > start["t"] and s["kind"] == "reading")
+    readings = (send for send in history.by_type["send"] if send["kind"] == "reading")
+    send = next(reading for reading in readings if reading["t"] > start["t"])
     fields = {"event": "deliver", "node": start["nodes"][0], "source": send["node"]}
     history.events.append(send | fields)
 
@@ -166,8 +167,8 @@ def run_two_opens_at_one_version(history: History) -> None:
         for (valve, first), (other_valve, second) in pairwise(list_openings(history))
         if valve is other_valve and "if_version" in second.attempts[0]
     )
-    first["if_version"] = second["if_version"]
-    first.update({name: second[name] for name in second if "version" in name or name == "condition"})
+    first.update({name: second[name] for name in second if "version" in name})
+    first["condition"] = second["condition"]
 
 
 def open_valve_without_request(history: History) -> None:
@@ -194,7 +195,8 @@ def cancel_closes_without_cause(history: History) -> None:
 
 def show_open_valves_as_closed(history: History) -> None:
     for report in history.by_type["valve_report"]:
-        report["position"] = report["position"].replace("opening", "closing").replace("open", "closed")
+        if report["position"] == "open":
+            report["position"] = "closed"
 
 
 def store_retry_again(history: History) -> None:

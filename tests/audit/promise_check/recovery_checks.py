@@ -83,16 +83,17 @@ def check_safe_starts(safety: SafetyChecker, valves: list[Valve]) -> Iterator[Vi
             continue
         if not any(is_minority(history, pump, cut) for cut in get_cuts(history, start)):
             continue
+        description = f"its state is unconfirmed since {start['t']:.2f} s"
         heals = (f for f in history.by_type["fault"] if f["action"] == "heal")
         end_s = min((f["request_s"] for f in heals if f["t"] > start["t"]), default=math.inf)
         for delivery in history.by_type["deliver"]:
             send_s = history.sends.get(delivery["message"], delivery)["t"]
             if delivery["node"] == pump and start["t"] < send_s and delivery["t"] < end_s:
-                yield Violation("safe_start", f"unconfirmed since {start['t']:.2f} s", delivery)
+                yield Violation("safe_start", description, delivery)
         for opening in (opening for valve in valves for opening in valve.openings):
             sources = {(a["node"], a["t"] > start["t"]) for a in opening.attempts}
             if sources == {(pump, True)} and opening.latest_s < end_s:
-                yield Violation("safe_start", f"unconfirmed since {start['t']:.2f} s", opening.sample)
+                yield Violation("safe_start", description, opening.sample)
 
 
 def get_cuts(history: History, event: Event) -> list[set[int]]:

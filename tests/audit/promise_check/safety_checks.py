@@ -70,9 +70,9 @@ class SafetyChecker:
                 self.start_node(node, fault)
 
     def take_snapshot(self, node: int, fault: Event) -> None:
-        sends = self.history.sends
         disk = self.snapshots[node] = deepcopy(self.disks[node])
-        disk.outbox = [m for m in disk.outbox if sends[m].get("reply_s", sends[m]["t"]) < fault["t"]]
+        sends = (self.history.sends[message] for message in disk.outbox)
+        disk.outbox = [s["message"] for s in sends if s.get("reply_s", s["t"]) < fault["t"]]
         if "backup" in fault:
             self.backups[fault["backup"]] = set(disk.inbox)
 

@@ -45,7 +45,7 @@ def check_limits(history: History, opening: Opening) -> Iterator[Violation]:
 
 
 def check_run_count(history: History, valve: Valve, opening: Opening) -> Iterator[Violation]:
-    """V1 and V3. Without `if_version`, a retry is a new command after the controller's disk loss."""
+    """V1 and V3. Without `if_version`, a retry may run again after the controller's disk loss."""
     request, sample = opening.attempts[0], opening.sample
     runs = [run for run in valve.list_runs(request["duration_s"]) if run.sample["t"] <= sample["t"]]
     if len(runs) > 1 and (
@@ -91,7 +91,8 @@ def is_queued_behind(request: Event, earlier: Event) -> bool:
 
 def is_retry(valve: Valve, request: Event) -> bool:
     """A retry at another pump or disk can be reported with the first attempt's outcome."""
-    return request is not next(r for r in valve.requests if r["request_id"] == request["request_id"])
+    attempts = (other for other in valve.requests if other["request_id"] == request["request_id"])
+    return request is not next(attempts)
 
 
 def check_version(history: History, valve: Valve, opening: Opening) -> Iterator[Violation]:

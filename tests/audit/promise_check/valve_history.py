@@ -57,7 +57,8 @@ class Valve:
         return [request for request in self.requests if request.get("duration_s") == duration_s]
 
     def list_runs(self, duration_s: int) -> list[Opening]:
-        return [o for o in self.openings if o.attempts and o.attempts[0]["duration_s"] == duration_s]
+        explained = (opening for opening in self.openings if opening.attempts)
+        return [opening for opening in explained if opening.attempts[0]["duration_s"] == duration_s]
 
     def add_opening(self, sample: Event, successor: Event | None) -> None:
         remaining_s = sample["remaining_s"] - CLOSE_TIME_TOLERANCE_S

@@ -86,6 +86,8 @@ class ValveStateChecker:
         state, start_s, end_s = outcome["state"], request["t"], outcome["reply_s"]
         if self.is_disturbed(request["node"], start_s, end_s):
             return True
+        if state == "refused":
+            return is_misdirected(self.history, request)
         if state == "duplicate":
             attempts = [r for r in self.valve.requests if r["request_id"] == request["request_id"]]
             return len(attempts) > 1
@@ -149,9 +151,10 @@ class ValveStateChecker:
         has_order = any(move["t"] <= end_s for move in history.moves)
         has_order |= not history.get_conditions(end_s).stolen.isdisjoint(ends)
         start_s -= FAULT_RECORD_LAG_S
+        has_adopted = any(history.has_adopted(node, start_s, end_s + READ_LAG_S) for node in ends)
         return (
             any(history.list_restarts(node, start_s, end_s) for node in ends)
-            or (has_order and any(history.has_adopted(n, start_s, end_s + READ_LAG_S) for n in ends))
+            or (has_order and has_adopted)
             or history.is_moved(self.valve.controller, pump, start_s, end_s)
         )
 
@@ -204,7 +207,7 @@ class ValveStateChecker:
             for sample, successor in zip_longest(samples, samples[1:])
             if successor is None or successor["reply_s"] > report["t"] - REPORT_LAG_S
         }
-        if self.history.find_last_pump(controller) not in (None, report["node"]):
+        if self.history.find_pump(controller, report["t"]) not in (None, report["node"]):
             positions = {"unknown"}
         elif controller in self.history.final.stolen:
             positions.add("unknown")
@@ -241,7 +244,16 @@ def check_valve_requests(history: History) -> Iterator[Violation]:
 def may_refuse_request(history: History, request: Event) -> bool:
     refusal = request | {"destination": request["controller"], "kind": "command"}
     is_stolen = not history.final.stolen.isdisjoint((request["node"], request["controller"]))
-    return is_stolen or request["reason"] == "version_conflict" or may_refuse(history, refusal)
+    return (
+        is_stolen
+        or request["reason"] == "version_conflict"
+        or (request["reason"] == "invalid_destination" and is_misdirected(history, request))
+        or may_refuse(history, refusal)
+    )
+
+
+def is_misdirected(history: History, request: Event) -> bool:
+    return history.find_pump(request["controller"], request["t"]) != request["node"]
 
 
 def knows_last_move(history: History, report: Event) -> bool:
