@@ -26,6 +26,8 @@ class ValveStateChecker:
             for report in history.by_type["valve_report"]
             if report["controller"] == valve.controller
         ]
+        runs = history.by_type["valve_run"]
+        self.run_times = [run["t"] for run in runs if run["node"] == valve.controller]
 
     def check_events(self) -> Iterator[Violation]:
         for command in self.valve.commands.values():
@@ -195,6 +197,12 @@ class ValveStateChecker:
 
     def may_have_position(self, is_open: bool, start_s: float, end_s: float) -> bool:
         """Returns False if one sampled state of the other position spans the two times."""
+        history, controller = self.history, self.valve.controller
+        if is_open and (
+            history.is_interrupted(controller, start_s, end_s)
+            or any(start_s <= time_s <= end_s + READ_LAG_S for time_s in self.run_times)
+        ):
+            return True  # An opening can end between two samples.
         return not any(
             sample["open"] != is_open and sample["reply_s"] <= start_s and end_s <= sample["last_s"]
             for sample in self.valve.samples
