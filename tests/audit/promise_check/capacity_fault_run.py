@@ -11,6 +11,8 @@ FLASH_BYTES = 512 * 1024
 INBOX_BURST_COUNT = 200
 OUTBOX_BURST_COUNT = 1500
 STALL_TIMEOUT_S = 60
+# An open that follows a boot by less than the upward latency can count as earlier.
+BARRIER_MARGIN_S = 3
 
 
 class CapacityFaultRun(FaultRun):
@@ -54,6 +56,7 @@ class CapacityFaultRun(FaultRun):
         client.marks_read = False
         await self.mesh.restart_node(controller, 0, "keep")
         self.mesh.record_fault("fill_inbox", [controller])
+        await asyncio.sleep(BARRIER_MARGIN_S)
         await self.open_valve(controller)
         for _ in range(INBOX_BURST_COUNT):
             pump.send_message(controller)

@@ -22,7 +22,8 @@ def check_openings(history: History, valve: Valve) -> Iterator[Violation]:
         yield from check_revocation(history, opening)
     for run in history.by_type["valve_run"]:
         command = valve.commands.get(f"{run['node']}/{run['message_id']}")
-        if command and (report := command.find_report(*STATES_WITHOUT_EFFECT)):
+        report = command.find_report(*STATES_WITHOUT_EFFECT) if command else None
+        if report and report["action"] == "open":
             yield Violation("V3", f"the controller's inbox lists it at {run['t']:.2f} s", report)
 
 
