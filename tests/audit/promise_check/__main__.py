@@ -4,7 +4,6 @@ import argparse
 import asyncio
 import json
 import random
-import shutil
 import sys
 import tempfile
 from collections import Counter
@@ -51,8 +50,7 @@ async def record_history(options: argparse.Namespace) -> None:
             await run.run_faults(options.reading_interval_s or reading_interval_s)
         finally:
             mesh.recorder.write_history(options.directory / "history.jsonl")
-            await mesh.stop_mesh()
-            shutil.copytree(mesh.directory / "mesh/logs", options.directory / "logs")
+            await mesh.stop_mesh(options.directory)
 
 
 def check_directory(directory: Path, checks_deadlines: bool, disconnected: set[int]) -> Event:

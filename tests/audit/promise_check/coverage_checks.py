@@ -63,14 +63,18 @@ class CoverageChecker:
             present = [r for r in members if self.is_stored_before(r, interval, disk)]
             if present:
                 yield Violation("R2", f"holds {len(present)} readings, as {present[0]}", interval)
-        elif state == "elsewhere":
-            holder = interval["holder"]
-            if not history.has_lost_disk(holder) and not all(
-                (holder, reading["message"]) in self.deliveries for reading in members
-            ):
-                yield Violation("coverage_holder", "the holder lacks a reading", interval)
+        elif state == "elsewhere" and not self.may_be_elsewhere(interval, members):
+            yield Violation("coverage_holder", "the holder lacks a reading", interval)
         if (state == "missing" or interval["alarm"]) and not self.may_have_loss(interval):
             yield Violation("false_alarm", "no disk was lost, and no node revoked", interval)
+
+    def may_be_elsewhere(self, interval: Event, readings: list[Event]) -> bool:
+        """Without a holder, any other pump must get the readings at some time."""
+        pumps = {interval["holder"]} if interval["holder"] else self.history.pumps
+        return any(map(self.history.has_lost_disk, pumps - {interval["node"]})) or all(
+            any((pump, reading["message"]) in self.deliveries for pump in pumps)
+            for reading in readings
+        )
 
     def is_stored_before(self, reading: Event, context: Event, disk: Disk) -> bool:
         return disk.read_times.get(reading["message"], math.inf) < context["request_s"]

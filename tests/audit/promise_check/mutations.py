@@ -64,13 +64,9 @@ def swap_last_readings(history: History) -> None:
     first["t"] = second["t"] + 1e-6
 
 
-def hide_missing_readings(history: History) -> None:
-    """A `complete` interval also claims the time of the readings that precede it."""
-    for _, intervals, missing in list_intervals(history, "missing"):
-        if missing["message_count"] > 100:
-            next(i for i in intervals if i["state"] == "complete")["from_s"] = -10
-            return
-    raise StopIteration
+def report_absent_readings_as_complete(history: History) -> None:
+    intervals = (i for *_, i in list_intervals(history, "pending") if i["message_count"] > 50)
+    next(intervals)["state"] = "complete"
 
 
 def report_stored_readings_as_missing(history: History) -> None:
@@ -210,7 +206,7 @@ MUTATIONS: list[tuple[Callable[[History], None], set[str]]] = [
     (drop_last_reading, {"R1", "acknowledged_stored", "R5"}),
     (repeat_last_reading, {"once_in_order"}),
     (swap_last_readings, {"once_in_order"}),
-    (hide_missing_readings, {"R1"}),
+    (report_absent_readings_as_complete, {"R1"}),
     (report_stored_readings_as_missing, {"R2"}),
     (inflate_missing_count, {"R2"}),
     (leave_interval_pending, {"R5"}),

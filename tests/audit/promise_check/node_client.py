@@ -199,6 +199,8 @@ class NodeClient:
 
     def handle_message(self, item: Event, boot: str) -> None:
         self.inbox_position = {"after": item["cursor"], "boot": boot}
+        if "skipped_count" in item:
+            self.record_event("error", reason="the inbox skips messages", reply=item)
         time_s = self.recorder.get_time(item["time_us"])
         fields = {"t": time_s, "source": item["source"], "message_id": item["message_id"]}
         if name := DELIVERY_EVENTS.get(item["kind"]):

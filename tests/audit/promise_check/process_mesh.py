@@ -162,13 +162,17 @@ class ProcessMesh:
         if node in self.stations and self.stations[node].process is None:
             await self.stations[node].start_station(self.directory / f"mesh/logs/station{node}.log")
 
-    async def stop_mesh(self) -> None:
+    async def stop_mesh(self, output_directory: Path) -> None:
+        """Keeps the logs, the data directories and the snapshots in `output_directory`."""
         for client in self.clients.values():
             client.expects_exit = True
         for station in self.stations.values():
             await station.stop_station()
         await self.run_command("cluster", "down")
         await asyncio.gather(*(c.reader_task for c in self.clients.values() if c.reader_task))
+        for name in "mesh/logs", "mesh/nodes", "snapshots":
+            if (source := self.directory / name).exists():
+                copy_directory(source, output_directory / source.name)
         for disk in self.loop_disks.values():
             disk.unmount_image()
 

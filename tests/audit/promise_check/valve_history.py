@@ -11,7 +11,7 @@ from history import Event, History
 DURATION_STEP_S = 100
 # Covers the rounding of two samples' remaining times.
 CLOSE_TIME_TOLERANCE_S = 0.01
-PENDING_STATES = ("queued",)
+PENDING_STATES = ("queued", "stored")
 STATES_WITHOUT_EFFECT = ("expired", "cancelled", "refused", "duplicate")
 # After these refusals, a close is still sent, or the pump may have stored the command.
 AMBIGUOUS_REASONS = {("close", "storage_failure"), ("cancel", "storage_failure")}
