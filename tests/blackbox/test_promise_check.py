@@ -97,6 +97,8 @@ def create_late_thief_read(disk_loss_s):
         ([ACK], [ACK | {"event": "fail"}], {"no_loss"}),
         ([ACK], [], {"traffic_flows"}),
         ([], [dict(t=5, event="inbox", node=1, is_pump=True, messages=[])], {"durability"}),
+        ([], [dict(t=5, event="inbox_gap", node=2)], {"durability"}),
+        ([], [DISK_LOSS, dict(t=5, event="inbox_gap", node=2)], set()),
         ([], [RESTART], {"R5"}),
         ([], [COMMAND_TO_THIEF], {"revoked_excluded"}),
         (

@@ -52,7 +52,7 @@ class CoverageChecker:
             yield from self.check_final_coverage(event, disk)
 
     def check_interval(self, interval: Event, disk: Disk, stored: set[int]) -> Iterator[Violation]:
-        history, state = self.history, interval["state"]
+        state = interval["state"]
         readings = [r for r in self.readings[interval["controller"]] if r["event"] == "send"]
         members = [r for r in readings if is_in_interval(r.get("message_id"), interval)]
         if state == "complete":

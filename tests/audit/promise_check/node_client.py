@@ -68,6 +68,7 @@ class NodeClient:
         self.socket_path = socket_path
         self.recorder = recorder
         self.is_pump = False
+        self.boot = ""
         self.process_id = 0
         self.expects_exit = False
         self.writer: asyncio.StreamWriter | None = None
@@ -100,28 +101,33 @@ class NodeClient:
         )
         self.process_id = struct.unpack("3i", credentials)[0]
         greeting = json.loads(await reader.readline())
-        self.is_pump = greeting["role"] == "pump"
+        self.is_pump, self.boot = greeting["role"] == "pump", greeting["boot"]
         self.writer, self.expects_exit, self.epoch = writer, False, 0
         self.reader_task = asyncio.create_task(self.read_replies(reader, writer))
         self.write_request("subscribe", self.handle_event)
         self.request_stored_state()
-        self.write_request(
-            "inbox",
-            lambda item: self.handle_message(item, greeting["boot"]),
-            follow=True,
-            peek=not self.marks_read,
-            **self.inbox_position,
-        )
-        self.write_request(
-            "inbox",
-            lambda item: self.handle_resumed_message(item, greeting["boot"]),
-            follow=True,
-            peek=True,
-            **self.resume_position,
-        )
+        self.follow_inbox(self.inbox_position, self.handle_message, peek=not self.marks_read)
+        self.follow_inbox(self.resume_position, self.handle_resumed_message, peek=True)
         for destination, message_id in self.unsettled:
             self.await_message({"destination": destination, "message_id": message_id})
         self.retry_commands()
+
+    def follow_inbox(self, position: Event, handler: Callable[[Event], None], peek: bool) -> None:
+        """Updates `position`. A gap is recorded, and then accepted as docs/local-socket.md says."""
+
+        def handle_item(item: Event) -> None:
+            if item.get("error", {}).get("code") == "messages_missing":
+                self.record_event("inbox_gap", reply=item)
+                if position.pop("boot") != self.boot:
+                    position.clear()  # The cursor may belong to another disk.
+                self.follow_inbox(position, handler, peek)
+                return
+            if "skipped_count" in item:
+                self.record_event("inbox_gap", reply=item)
+            position.update(after=item["cursor"], boot=self.boot)
+            handler(item)
+
+        self.write_request("inbox", handle_item, follow=True, peek=peek, **position)
 
     def write_request(self, method: str, handler: Callable[[Event], object], **fields: Any) -> None:
         """`handler` gets each item, and the result. Does nothing while the node is stopped."""
@@ -197,10 +203,7 @@ class NodeClient:
             fields = {key: item[key] for key in ("destination", "receiver") if key in item}
             self.record_event(name, message=message, **fields)
 
-    def handle_message(self, item: Event, boot: str) -> None:
-        self.inbox_position = {"after": item["cursor"], "boot": boot}
-        if "skipped_count" in item:
-            self.record_event("error", reason="the inbox skips messages", reply=item)
+    def handle_message(self, item: Event) -> None:
         time_s = self.recorder.get_time(item["time_us"])
         fields = {"t": time_s, "source": item["source"], "message_id": item["message_id"]}
         if name := DELIVERY_EVENTS.get(item["kind"]):
@@ -208,8 +211,7 @@ class NodeClient:
         else:
             self.record_event("valve_deliver" if self.is_pump else "valve_run", **fields)
 
-    def handle_resumed_message(self, item: Event, boot: str) -> None:
-        self.resume_position = {"after": item["cursor"], "boot": boot}
+    def handle_resumed_message(self, item: Event) -> None:
         if item["kind"] in DELIVERY_EVENTS:
             self.resumed_messages.add(describe_payload(bytes.fromhex(item["payload"]))["message"])
 

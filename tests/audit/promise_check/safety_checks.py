@@ -35,6 +35,7 @@ class SafetyChecker:
             "stored_revocations": self.check_stored_revocations,
             "epoch": self.check_epoch,
             "retire": self.check_retirement,
+            "inbox_gap": self.check_inbox_gap,
             "next_hops": self.check_next_hops,
             "valve_deliver": self.check_valve_report,
             "coverage": CoverageChecker(self.history).check_event,
@@ -141,6 +142,12 @@ class SafetyChecker:
         expected = disk.inbox if event["is_pump"] else disk.inbox[-MIN_CONTROLLER_INBOX_COUNT:]
         if missing := {*expected, *disk.inbox[disk.first_unread_index:]} - set(event["messages"]):
             yield Violation("durability", f"lacks {sorted(missing)}", event | {"messages": None})
+
+    def check_inbox_gap(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        """A controller learns from its pump that an old or empty disk lacks messages."""
+        node = event["node"]
+        if node in self.history.pumps or not self.history.has_lost_disk(node, end_s=event["t"]):
+            yield Violation("durability", "the inbox has a gap", event)
 
     def check_revocation(self, event: Event, disk: Disk) -> Iterator[Violation]:
         if not self.signed_ids.issuperset(event["revoked"]):
