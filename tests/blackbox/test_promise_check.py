@@ -52,6 +52,8 @@ MOVE = dict(t=9, event="fault", action="assign", nodes=[2], pump_id=4)
 LOCKOUT = dict(t=13, event="lockout", node=1, answer="Yes", complete=True, epoch=1, revoked=[3])
 SUBMIT = REVOKE | dict(event="submit_reply", node=1, request_s=10, epoch=1, revoked=[3])
 STORED = dict(t=10.5, event="stored_revocations", node=2, epoch=0, revoked=[])
+INBOX_GAP = dict(t=5, event="inbox_gap", node=2, skipped_count=1)
+LOST_COMMAND = SEND | dict(t=0.2, node=1, destination=2, message=1, kind="command")
 VALID_HISTORY = [
     *(dict(t=0, event="epoch", node=node, epoch=0, key_id="00") for node in (1, 2, 3)),
     SEND,
@@ -97,8 +99,9 @@ def create_late_thief_read(disk_loss_s):
         ([ACK], [ACK | {"event": "fail"}], {"no_loss"}),
         ([ACK], [], {"traffic_flows"}),
         ([], [dict(t=5, event="inbox", node=1, is_pump=True, messages=[])], {"durability"}),
-        ([], [dict(t=5, event="inbox_gap", node=2)], {"durability"}),
-        ([], [DISK_LOSS, dict(t=5, event="inbox_gap", node=2)], set()),
+        ([], [INBOX_GAP], {"durability"}),
+        ([], [DISK_LOSS, INBOX_GAP], {"false_alarm"}),
+        ([], [DISK_LOSS, INBOX_GAP, LOST_COMMAND, LOST_COMMAND | {"event": "ack"}], set()),
         ([], [RESTART], {"R5"}),
         ([], [COMMAND_TO_THIEF], {"revoked_excluded"}),
         (

@@ -4,7 +4,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-IMAGE_SIZE = "256M"
+IMAGE_SIZE = "1G"
 
 
 def copy_directory(source: Path, destination: Path) -> None:

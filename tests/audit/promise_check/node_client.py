@@ -117,13 +117,13 @@ class NodeClient:
 
         def handle_item(item: Event) -> None:
             if item.get("error", {}).get("code") == "messages_missing":
-                self.record_event("inbox_gap", reply=item)
+                self.record_event("inbox_gap", skipped_count=1)
                 if position.pop("boot") != self.boot:
                     position.clear()  # The cursor may belong to another disk.
                 self.follow_inbox(position, handler, peek)
                 return
             if "skipped_count" in item:
-                self.record_event("inbox_gap", reply=item)
+                self.record_event("inbox_gap", skipped_count=item["skipped_count"])
             position.update(after=item["cursor"], boot=self.boot)
             handler(item)
 

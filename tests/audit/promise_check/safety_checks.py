@@ -145,9 +145,15 @@ class SafetyChecker:
 
     def check_inbox_gap(self, event: Event, disk: Disk) -> Iterator[Violation]:
         """A controller learns from its pump that an old or empty disk lacks messages."""
-        node = event["node"]
-        if node in self.history.pumps or not self.history.has_lost_disk(node, end_s=event["t"]):
+        history, node = self.history, event["node"]
+        absent_count = sum(
+            send["destination"] == node and send["t"] < event["t"] and key not in disk.read_times
+            for key, send in history.sends.items()
+        )
+        if node in history.pumps or not history.has_lost_disk(node, end_s=event["t"]):
             yield Violation("durability", "the inbox has a gap", event)
+        elif event["skipped_count"] > absent_count:
+            yield Violation("false_alarm", f"it lacks only {absent_count} messages", event)
 
     def check_revocation(self, event: Event, disk: Disk) -> Iterator[Violation]:
         if not self.signed_ids.issuperset(event["revoked"]):
