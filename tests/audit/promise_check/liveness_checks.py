@@ -110,12 +110,28 @@ def may_refuse(history: History, refusal: Event) -> bool:
     if refusal.get("reason") == "storage_failure":
         return any(source in history.get_conditions(t).disk_full for t in (time_s, reply_s))
     if refusal.get("reason") == "outbox_full":
-        return bool(refusal.get("queued_count", 0) >= MIN_OUTBOX_COUNTS[refusal["kind"]])
+        queued_count = refusal.get("queued_count", 0) + count_restored_messages(history, refusal)
+        return bool(queued_count >= MIN_OUTBOX_COUNTS[refusal["kind"]])
     if refusal["kind"] == "command" and history.is_moved(
         refusal["destination"], source, time_s, reply_s
     ):
         return True
     return history.is_interrupted(source, time_s, time_s + DELIVERY_DEADLINE_S)
+
+
+def count_restored_messages(history: History, refusal: Event) -> int:
+    """Returns how many messages were queued in the snapshot that the node has last started from."""
+    snapshot_s = restored_s = -math.inf
+    for fault in history.node_faults[refusal["node"]]:
+        if fault["t"] < refusal["t"] and fault["action"] == "snapshot":
+            snapshot_s = fault["t"]
+        elif fault["t"] < refusal["t"] and fault.get("disk", "keep") != "keep":
+            restored_s = snapshot_s if fault["disk"] == "snapshot" else -math.inf
+    return sum(
+        send["node"] == refusal["node"]
+        and send["t"] < restored_s < history.ack_times.get(message, math.inf)
+        for message, send in history.sends.items()
+    )
 
 
 def is_for_unknown_id(history: History, send: Event) -> bool:
