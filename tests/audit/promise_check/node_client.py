@@ -118,7 +118,7 @@ class NodeClient:
         def handle_item(item: Event) -> None:
             if item.get("error", {}).get("code") == "messages_missing":
                 self.record_event("inbox_gap", skipped_count=1)
-                if position.pop("boot") != self.boot:
+                if position.pop("boot") != self.boot and position is self.resume_position:
                     position.clear()  # The cursor may belong to another disk.
                 self.follow_inbox(position, handler, peek)
                 return
