@@ -20,7 +20,8 @@ def test_promises_hold_on_real_processes_and_fail_under_mutation(bin_directory, 
     options = ["--bin-directory", bin_directory, "--duration-s", 25, "--power", "always_on"]
     summary = run_promise_check("run", tmp_path / "run", *options)
     assert summary["violations"] == {}
-    assert summary["faults"].keys() >= {"kill", "pause", "image", "partition", "revoke"}
+    assert summary["faults"].keys() >= {"kill", "pause", "partition", "revoke"}
+    assert summary["faults"].keys() & {"copy", "image", "backup"}
     assert summary["events"].keys() >= {"ack", "retry", "altered_order", "coverage", "export"}
     assert summary["opening_count"] > 0
     results = run_promise_check("mutate", tmp_path / "run")
@@ -308,6 +309,9 @@ READER = dict(t=199, event="cursor_reader", node=1, has_boot=True, messages=[0])
         ([], [create_coverage("unverified", is_final=True, stream=None)], {"coverage_stored"}),
         ([], [create_coverage("elsewhere", holder=4)], {"coverage_holder"}),
         ([], [create_coverage("unverified", alarm="readings_unverified")], {"false_alarm"}),
+        ([], [RESTART, create_coverage("unverified", is_final=True)], {"R5", "loss_reported"}),
+        ([], [RESTART, create_coverage("missing", is_final=True, alarm="readings_lost")], {"R5"}),
+        ([ACK], [ACK | {"receiver": 1}, MOVE, DELIVER | dict(t=15, node=4)], {"reading_copied"}),
         ([], [READER | {"messages": []}], {"cursor"}),
         ([], [EXPORT | {"rows": []}], {"export"}),
         ([], [EXPORT | {"rows": [ROW, ROW]}], {"export"}),

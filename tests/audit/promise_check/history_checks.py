@@ -7,7 +7,14 @@ from format_checks import check_history_format, check_report
 from history import Event, History, Violation
 from liveness_checks import AdoptionChecker, check_traffic
 from order_checks import check_lockout_answers, check_moves, check_order_progress, check_submits
-from recovery_checks import check_cursors, check_exports, check_refill, check_safe_starts
+from recovery_checks import (
+    check_copies,
+    check_cursors,
+    check_exports,
+    check_loss_counts,
+    check_refill,
+    check_safe_starts,
+)
 from request_checks import check_catch_up, check_requests
 from revocation_checks import check_revoked_destinations
 from safety_checks import SafetyChecker
@@ -23,6 +30,7 @@ def check_history(
     safety, valves = SafetyChecker(history), list_valves(history)
     violations = [*safety.check_events(), *check_requests(history), *check_catch_up(history)]
     violations += [*check_refill(safety, disconnected), *check_cursors(safety)]
+    violations += [*check_loss_counts(safety), *check_copies(history)]
     violations += [*check_exports(safety), *check_safe_starts(safety, valves)]
     violations += [*check_valves(history, valves), *check_revoked_destinations(history)]
     violations += [*check_submits(history), *check_lockout_answers(history), *check_moves(history)]

@@ -6,6 +6,7 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from fault_run import FORMATION_S, FaultRun
 from history import ADOPTION_DEADLINE_S
@@ -46,15 +47,19 @@ class MixedFaultRun(FaultRun):
             await self.take_snapshot(node)
         await self.wrap_outbox(self.counted)
         await self.roll_back_isolated_pump()
-        self.end_time = time.monotonic() + self.duration_s
-        await asyncio.gather(
-            *(self.repeat_fault(lambda pump=pump: self.fail_node(pump), 14) for pump in PUMPS),
-            *(self.repeat_fault(self.fail_controller, 5) for _ in range(2)),
-            self.repeat_fault(self.cut_nodes, 14),
-            self.change_assignments(),
-        )
+        await self.inject_concurrent_faults(self.duration_s, self.change_assignments())
         if self.generator.random() < 0.5:
             await self.replace_pump()
+
+    async def inject_concurrent_faults(self, duration_s: float, *others: Awaitable[None]) -> None:
+        self.end_time = time.monotonic() + duration_s
+        pumps = [pump for pump in self.mesh.stations if pump not in self.thieves]
+        await asyncio.gather(
+            *(self.repeat_fault(partial(self.fail_node, pump), 14) for pump in pumps),
+            *(self.repeat_fault(self.fail_controller, 5) for _ in range(2)),
+            self.repeat_fault(self.cut_nodes, 14),
+            *others,
+        )
 
     async def wrap_outbox(self, controller: int) -> None:
         for _ in range(BURST_STEP_COUNT):
@@ -68,7 +73,8 @@ class MixedFaultRun(FaultRun):
             await inject()
 
     async def take_snapshot(self, node: int) -> None:
-        methods = ("copy", "image", "image", "backup") if node in PUMPS else ("copy", "image")
+        is_pump = node in self.mesh.stations
+        methods = ("copy", "image", "image", "backup") if is_pump else ("copy", "image")
         await self.mesh.take_snapshot(node, self.generator.choice(methods))
 
     async def roll_back_isolated_pump(self) -> None:
@@ -151,7 +157,10 @@ class MixedFaultRun(FaultRun):
             await move_controllers()
 
     async def replace_pump(self) -> None:
+        """The revoked pump keeps running, and the faults continue while its successor is filled."""
         pump = self.generator.choice(PUMPS)
         self.thieves.append(pump)
-        await self.mesh.add_node(await self.mesh.replace_pump(pump, self.via))
-        await self.fail_controller()
+        successor = await self.mesh.replace_pump(pump, self.via)
+        await self.mesh.add_node(successor)
+        await self.take_snapshot(successor)
+        await self.inject_concurrent_faults(self.duration_s / 3)

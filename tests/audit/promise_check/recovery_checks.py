@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from coverage_checks import SEND_TIME_TOLERANCE_S
-from history import Event, History, Violation
+from history import READ_LAG_S, Event, History, Violation
 from safety_checks import SafetyChecker
 from valve_history import Valve
 
@@ -34,6 +34,40 @@ def check_refill(safety: SafetyChecker, disconnected: set[int]) -> Iterator[Viol
                 and disconnected.isdisjoint((node, send["destination"]))
             ):
                 yield Violation("R5", "on no honest pump's last disk", send)
+
+
+def check_loss_counts(safety: SafetyChecker) -> Iterator[Violation]:
+    """The pumps count each lost reading of a controller that has kept its disk as `missing`."""
+    history, stolen = safety.history, safety.history.final.stolen
+    answers = [e for e in history.by_type["coverage"] if e["is_final"] and e["node"] not in stolen]
+    stored = {message for answer in answers for message in safety.disks[answer["node"]].inbox}
+    for node in safety.disks.keys() - stolen if answers else ():
+        lost_count = len(history.ack_times.keys() & set(safety.disks[node].outbox) - stored)
+        missing_count = sum(
+            interval["message_count"]
+            for answer in answers
+            for interval in answer["controllers"].get(str(node), ())
+            if interval["state"] == "missing" and interval["alarm"]
+        )
+        if missing_count < lost_count and not history.has_lost_disk(node):
+            description = f"{lost_count} readings are lost, and {missing_count} raise an alarm"
+            yield Violation("loss_reported", description, {"controller": node})
+
+
+def check_copies(history: History) -> Iterator[Violation]:
+    """A reading that was acknowledged before a move goes to no second pump without a cause."""
+    acks = {ack["message"]: ack for ack in history.by_type["ack"] if "receiver" in ack}
+    for delivery in history.by_type["deliver"]:
+        ack = acks.get(delivery["message"])
+        if (
+            ack is not None
+            and ack["receiver"] not in (delivery["node"], *history.final.stolen)
+            and ack["t"] + READ_LAG_S < delivery["t"]
+            and not history.has_lost_disk(delivery["source"], end_s=delivery["t"])
+            and not history.has_lost_disk(delivery["node"], end_s=delivery["t"])
+            and not history.is_interrupted(delivery["node"], ack["t"] - READ_LAG_S, delivery["t"])
+        ):
+            yield Violation("reading_copied", f"pump {ack['receiver']} holds it", delivery)
 
 
 def check_cursors(safety: SafetyChecker) -> Iterator[Violation]:

@@ -109,6 +109,8 @@ class ValveStateChecker:
             return False
         stated_s = request["version_request_s"]
         if request["condition"] == "version" or self.is_at_another_pump(request):
+            if request["version"] is None:
+                return True  # Only the pump that gave such a token accepts it.
             reports = (report for report in self.reports if report["version"] == request["version"])
             stated_s = min(report["observed_s"] or -math.inf for report in reports)
         start_s = stated_s - REPORT_LAG_S

@@ -1,0 +1,51 @@
+# Checking the reading and valve invariants on real processes
+
+## Problem
+
+[The promise check](promise-check.md) had grown the way the product had. Its valve checks read the controller's inbox and
+had an exemption for each known issue: `spans_handover`, `spans_a_loan`, `precedes_first_contact`, `may_be_unconfirmed`,
+`find_unstored_close_time`. They also skipped every command whose pump or controller later lost a disk, which is where the
+issues were. It knew nothing of gaps, cursors or exports. A model that wrote none of the product rewrote these parts from the
+invariants and the documented interfaces.
+
+## What a valve did
+
+| Option | Result |
+| --- | --- |
+| Trust the controller's inbox | It is the product's own statement, and is lost with the disk. It now only adds evidence against V3. |
+| Match each sample with any open that could explain it, as before | A second run of one open is explained by the open itself, so V1 cannot fail. |
+| Give each open of a controller its own duration, 100 s apart | Chosen. A sample's remaining time names the request and the start of its run. |
+
+A valve is sampled about 10 times a second, so an opening that a close or a kill ends sooner can be missed.
+
+## Checks
+
+No fault exempts a run of an open, a `complete` interval or a cursor. Faults only explain why something did *not* happen.
+
+| Promise | Check |
+| --- | --- |
+| `R1` | Every reading with an id or a send time in a `complete` interval is on that pump's disk. |
+| `R2` | No reading of a `missing` interval is on it, and the count is at most the absent readings and valve reports. |
+| R3, `acknowledged_stored` | The pump that the acknowledgement names has the reading. |
+| R4, `once_in_order` | Each disk has each message once. An `unordered` one needs a lost disk of its controller, or a revoked pump. |
+| `R5` | The last 900 readings of each controller's last disk end on an honest pump's, and nothing stays `pending`. |
+| `coverage_stored`, `coverage_holder` | Each stored reading ends in a `complete` interval, so `unverified` everywhere fails. An `elsewhere` holder has the readings. |
+| `loss_reported`, `false_alarm` | Readings that no pump has are counted and raise an alarm, if their controller has kept its disk. No alarm precedes a loss or a revocation. |
+| `reading_copied` | A move copies no acknowledged reading between intact nodes. |
+| `cursor` | Readers that are never told of a replaced disk skip nothing: the socket with `boot`, and HTTP with and without. |
+| `export`, `send_time` | The export of all pumps and backups has each of their readings once, unchanged and in time order. None is dated before its acceptance. |
+| `safe_start`, `catch_up` | A pump that starts among a minority stores no reading and runs no open, but closes a valve. |
+| `V1` | An open runs once. Only a retry without `if_version`, after the controller has lost its disk, may run again. |
+| `V2` | No valve is open by an open after a later close is shown as `applied`. |
+| `V3` | An open that any disk reports as without effect has no run. |
+| `V4` | Each command has an outcome within the delivery deadline. |
+| `valve_barrier`, `valve_version` | No open runs across a boot, or after a change of its version. A conflict needs a change. |
+| `valve_closed`, `valve_open` | An opening has a request, and keeps its expiry and duration. An early end needs a cause. |
+| `valve_outcome`, `valve_final`, `valve_position`, `request_id` | `applied` was seen, and any other outcome has a cause. A final state stays. A position is true. A retry gets the stored command. |
+
+The brief's promises keep [their checks](promise-check.md#promises). `mutate` alters a recorded history in 26 ways, and
+`test_promise_check.py` has a short history that fails each check. On the programs before the redesign, `safe_start`,
+`catch_up`, `cursor` and `valve_barrier` failed without any mutation.
+
+A copy that is put back file by file changes its anchor, so the pump noticed it and the first version never tested a
+rollback. A loop device does: with it, the old pump stored a thief's readings and opened its valve.
