@@ -181,11 +181,11 @@ class History:
         return len(earlier_pumps) >= REMEMBERED_PUMP_COUNT or not stolen.isdisjoint(earlier_pumps)
 
     def is_interrupted(self, node: int, start_s: float, end_s: float) -> bool:
-        """Returns whether `node` is stopped, paused or restarted between the two times."""
+        """Returns whether `node` is stopped, paused or without its client between the times."""
         is_down = False
         for fault in self.node_faults[node]:
             if fault["action"] in ("kill", "pause", "restart", "resume") and fault["t"] <= end_s:
-                if fault["t"] >= start_s:
+                if fault.get("connected_s", fault["t"]) >= start_s:
                     return True
                 is_down = fault["action"] in ("kill", "pause")
         return is_down

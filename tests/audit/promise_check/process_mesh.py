@@ -15,7 +15,7 @@ from typing import Any
 
 from disk_copies import LoopDisk, copy_directory, overwrite_directory
 from flash_corruption import corrupt_page_headers
-from history import ADOPTION_DEADLINE_S
+from history import ADOPTION_DEADLINE_S, Event
 from node_client import NodeClient, Recorder
 from station_client import StationClient, parse_export
 
@@ -108,8 +108,8 @@ class ProcessMesh:
     def get_last_backup(self, pump: int) -> str:
         return next(name for node, name in reversed(self.backups) if node == pump)
 
-    def record_fault(self, action: str, nodes: list[int], **fields: object) -> None:
-        self.recorder.record_event("fault", action=action, nodes=nodes, **fields)
+    def record_fault(self, action: str, nodes: list[int], **fields: object) -> Event:
+        return self.recorder.record_event("fault", action=action, nodes=nodes, **fields)
 
     async def run_command(self, *arguments: object) -> str:
         lock = self.cluster_lock if arguments[0] == "cluster" else self.authority_lock
@@ -278,9 +278,12 @@ class ProcessMesh:
         if node in self.stations:
             shutil.copy(self.sites_path, self.get_data_directory(node))
         fields = {"method": self.snapshot_methods[node]} if disk == "snapshot" else {}
-        self.record_fault("restart", [node], disk=disk, rereads_inbox=disk != "keep", **fields)
+        fault = self.record_fault(
+            "restart", [node], disk=disk, rereads_inbox=disk != "keep", **fields
+        )
         await self.run_command("cluster", "start", node)
         await self.connect_node(node)
+        fault["connected_s"] = self.recorder.get_time()
 
     async def record_export(self) -> None:
         """Exports all pumps and backups together."""
@@ -328,10 +331,11 @@ class ProcessMesh:
         return successor
 
     async def add_node(self, node: int) -> None:
-        self.record_fault("restart", [node], disk="keep")
+        fault = self.record_fault("restart", [node], disk="keep")
         await self.run_command("cluster", "add", f"identities/{node}.identity")
         self.stations[node] = self.create_station(node)
         await self.connect_node(node)
+        fault["connected_s"] = self.recorder.get_time()
 
     async def hand_over_order(self, order: str, via: int, **fault: Any) -> list[int]:
         """Returns the neighbours of `via` that confirmed the order."""

@@ -66,7 +66,8 @@ def check_late_deliveries(
             first_reads.setdefault(event["message"], event)
     for read in first_reads.values():
         if all(
-            history.has_lost_disk(node, time_s, read["t"]) for node, time_s in learned_times.items()
+            time_s > read["t"] or history.has_lost_disk(node, time_s, read["t"])
+            for node, time_s in learned_times.items()
         ):
             continue  # The order may exist nowhere.
         stored_s = read["t"] - READ_LAG_S
