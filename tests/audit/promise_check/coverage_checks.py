@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 
 from disk_model import Disk
 from history import Event, History, Violation
@@ -15,18 +16,13 @@ REPORTS_PER_COMMAND = 2
 SERIES_DIGIT_COUNT = 13
 
 
-def is_in_interval(message_id: str | None, interval: Event) -> bool:
-    stream, _, sequence = (message_id or "").partition("-")
-    return stream[:SERIES_DIGIT_COUNT] == (interval["stream"] or "-")[:SERIES_DIGIT_COUNT] and (
-        0 <= int(sequence) - interval["first_sequence"] < interval["message_count"]
-    )
-
-
-def is_in_period(send: Event, interval: Event) -> bool:
-    return None not in (interval["from_s"], interval["to_s"]) and bool(
-        interval["from_s"] + SEND_TIME_TOLERANCE_S
-        < send["t"]
-        < interval["to_s"] - SEND_TIME_TOLERANCE_S
+def is_in_period(interval: Event, send: Event) -> bool:
+    start_s, end_s = interval["from_s"], interval["to_s"]
+    return (
+        start_s is not None
+        and end_s is not None
+        and start_s + SEND_TIME_TOLERANCE_S < send["t"] < end_s - SEND_TIME_TOLERANCE_S
+        and send["event"] == "send"
     )
 
 
@@ -37,6 +33,11 @@ class CoverageChecker:
         for send in history.by_type["send"] + history.by_type["offer"]:
             if send["kind"] == "reading":
                 self.readings[send["node"]].append(send)
+        self.by_series: dict[tuple[int, str], dict[int, Event]] = defaultdict(dict)  # By sequence.
+        for send in history.by_type["send"]:
+            if send["kind"] == "reading" and "message_id" in send:
+                stream, sequence = send["message_id"].split("-")
+                self.by_series[send["node"], stream[:SERIES_DIGIT_COUNT]][int(sequence)] = send
         self.deliveries = {(e["node"], e["message"]) for e in history.by_type["deliver"]}
 
     def check_event(self, event: Event, disk: Disk) -> Iterator[Violation]:
@@ -51,12 +52,20 @@ class CoverageChecker:
         if event.get("is_final") and event["node"] not in self.history.final.stolen:
             yield from self.check_final_coverage(event, disk)
 
+    def list_members(self, controller: int, interval: Event) -> list[Event]:
+        """Returns the readings whose ids `interval` names."""
+        if interval["stream"] is None:
+            return []
+        readings = self.by_series[controller, interval["stream"][:SERIES_DIGIT_COUNT]]
+        first = interval["first_sequence"]
+        sequences = range(first, first + interval["message_count"])
+        return [readings[sequence] for sequence in sequences if sequence in readings]
+
     def check_interval(self, interval: Event, disk: Disk, stored: set[int]) -> Iterator[Violation]:
-        state = interval["state"]
-        readings = [r for r in self.readings[interval["controller"]] if r["event"] == "send"]
-        members = [r for r in readings if is_in_interval(r.get("message_id"), interval)]
+        state, controller = interval["state"], interval["controller"]
+        members = self.list_members(controller, interval)
         if state == "complete":
-            members += [reading for reading in readings if is_in_period(reading, interval)]
+            members += filter(partial(is_in_period, interval), self.readings[controller])
             if absent := [reading for reading in members if reading["message"] not in stored]:
                 yield Violation("R1", f"lacks {len(absent)} readings, as {absent[0]}", interval)
         elif state == "missing":
@@ -114,11 +123,7 @@ class CoverageChecker:
             if any(interval["state"] == "pending" for interval in intervals):
                 yield Violation("R5", "an interval is still pending", context)
             complete = [interval for interval in intervals if interval["state"] == "complete"]
-            for reading in readings:
-                if (
-                    reading["message"] in stored
-                    and "message_id" in reading
-                    and not any(is_in_interval(reading["message_id"], i) for i in complete)
-                ):
-                    yield Violation("coverage_stored", f"it omits {reading}", context)
-                    break
+            covered = {r["message"] for i in complete for r in self.list_members(controller, i)}
+            known = {reading["message"] for reading in readings if "message_id" in reading}
+            if omitted := (known & stored) - covered:
+                yield Violation("coverage_stored", f"it omits {sorted(omitted)}", context)

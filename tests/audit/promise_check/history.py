@@ -181,7 +181,7 @@ class History:
         return len(earlier_pumps) >= REMEMBERED_PUMP_COUNT or not stolen.isdisjoint(earlier_pumps)
 
     def is_interrupted(self, node: int, start_s: float, end_s: float) -> bool:
-        """Returns whether `node` is stopped, paused or without its client between the times."""
+        """Returns whether `node` is stopped, paused or not yet read again between the times."""
         is_down = False
         for fault in self.node_faults[node]:
             if fault["action"] in ("kill", "pause", "restart", "resume") and fault["t"] <= end_s:

@@ -1,4 +1,4 @@
-"""Falsifies a recorded history in one place at a time, to show that each check can fail on it."""
+"""Falsifies a recorded history in one way at a time, to show that each check can fail on it."""
 
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -171,9 +171,8 @@ def open_valve_without_request(history: History) -> None:
     history.events.append(create_rerun(next(list_openings(history))[1], 0.1))
 
 
-def close_valve_without_cause(history: History) -> None:
-    """The first opening precedes every fault."""
-    for _, opening in sorted(list_openings(history), key=lambda item: item[1].latest_s)[:5]:
+def close_valves_without_cause(history: History) -> None:
+    for _, opening in list(list_openings(history)):
         times = dict.fromkeys(("t", "reply_s", "last_s"), opening.sample["reply_s"])
         history.events.append(opening.sample | times | {"open": False, "remaining_s": 0})
 
@@ -184,8 +183,8 @@ def change_final_state(history: History) -> None:
     history.events.append(report | {"commands": {key: changed}})
 
 
-def cancel_closes_without_cause(history: History) -> None:
-    for report, key in list(list_states(history, "close", "applied"))[:3]:
+def report_closes_as_unknown(history: History) -> None:
+    for report, key in list(list_states(history, "close", "applied")):
         report["commands"][key]["state"] = "unknown"
 
 
@@ -224,9 +223,9 @@ MUTATIONS: list[tuple[Callable[[History], None], set[str]]] = [
     (run_open_after_boot, {"valve_barrier"}),
     (run_two_opens_at_one_version, {"valve_version"}),
     (open_valve_without_request, {"valve_closed"}),
-    (close_valve_without_cause, {"valve_open"}),
+    (close_valves_without_cause, {"valve_open"}),
     (change_final_state, {"valve_final"}),
-    (cancel_closes_without_cause, {"valve_outcome"}),
+    (report_closes_as_unknown, {"valve_outcome"}),
     (show_open_valves_as_closed, {"valve_position"}),
     (store_retry_again, {"request_id"}),
 ]

@@ -283,6 +283,8 @@ class ProcessMesh:
         )
         await self.run_command("cluster", "start", node)
         await self.connect_node(node)
+        if client.is_pump:
+            await client.wait_for_inbox()  # It reads a restored inbox again.
         fault["connected_s"] = self.recorder.get_time()
 
     async def record_export(self) -> None:
