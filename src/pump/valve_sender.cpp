@@ -8,6 +8,9 @@ namespace {
 /// The pump can date the barrier only to within a status's transit time. If that leaves its order
 /// with an open's acceptance undecided, it tries this many statuses for a faster one.
 constexpr unsigned kMaxBarrierSampleCount = 6;
+/// Each command takes a round trip. In a longer queue, the newest close stands for the earlier
+/// ones, whose request ids the controller then never learns.
+constexpr std::size_t kMaxSequentialCommandCount = 32;
 
 }  // namespace
 
@@ -113,6 +116,7 @@ void ValveSender::handle_status(const ValveStatus& status, Instant asked_at) {
   if (std::exchange(clock_boot_, status.version.boot) != status.version.boot)
     controller_clock_ = {};
   controller_clock_.add_sample(status.time, context_.clock.get_time());
+  complete_overtaken_closes(status);
   std::erase_if(queue_, [&](QueuedCommand& command) {
     const ValveOutcome outcome = find_outcome(command, status);
     command.awaits_report =
@@ -134,6 +138,19 @@ void ValveSender::handle_status(const ValveStatus& status, Instant asked_at) {
     if (outcome == ValveOutcome::kNone) return;
     stage_outcome(*next, outcome);
     queue_.erase(next);
+  }
+}
+
+void ValveSender::complete_overtaken_closes(const ValveStatus& status) {
+  const auto applied_close = std::ranges::find_if(queue_, [&](const QueuedCommand& command) {
+    return command.is_unconditional_close() && command.has_overtaken_closes &&
+           find_outcome(command, status) == ValveOutcome::kApplied;
+  });
+  if (applied_close == queue_.end()) return;
+  for (auto command = queue_.begin(); command != applied_close;) {
+    const bool is_overtaken = command->is_unconditional_close() && !command->awaits_report;
+    if (is_overtaken) stage_outcome(*command, ValveOutcome::kApplied);
+    command = is_overtaken ? queue_.erase(command) : std::next(command);
   }
 }
 
@@ -222,6 +239,7 @@ void ValveSender::prepare_transmission(ValveRequest& request, Duration lifetime)
   QueuedCommand& command = *std::ranges::find(queue_, request.command_id, &Command::id);
   if (!std::exchange(command.may_have_arrived, true))
     command.valve.min_version = request.expected_version;
+  command.has_overtaken_closes |= queue_.size() > kMaxSequentialCommandCount;
   if (request.type != ValveRequest::Type::kOpen) return;
   const Instant valid_until = std::min(command.expires_at, context_.clock.get_time() + lifetime);
   request.deadline = std::max(controller_clock_.get_lower_bound(valid_until), Instant{});
@@ -243,6 +261,13 @@ bool ValveSender::ends_with_certain_close() const {
 
 ValveSender::Queue::const_iterator ValveSender::find_next_command() const {
   // Each open before a close is withdrawn, so the close changes no order by going first.
+  if (queue_.size() > kMaxSequentialCommandCount) {
+    const auto newest =
+        std::find_if(queue_.rbegin(), queue_.rend(), [](const QueuedCommand& command) {
+          return command.is_unconditional_close() && !command.awaits_report;
+        });
+    if (newest != queue_.rend()) return std::prev(newest.base());
+  }
   const auto close = std::ranges::find_if(queue_, [](const QueuedCommand& command) {
     return !command.is_open() && !command.awaits_report;
   });

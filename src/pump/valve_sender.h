@@ -77,10 +77,13 @@ class ValveSender {
     bool may_have_arrived = false;
     /// It can no longer run, but only a report can tell whether it has.
     bool awaits_report = false;
+    /// It was transmitted ahead of the earlier closes of a long queue.
+    bool has_overtaken_closes = false;
 
     bool is_open() const { return valve.action == ValveAction::kOpen; }
+    bool is_unconditional_close() const { return !is_open() && !valve.if_version; }
     bool is_certain_close() const {
-      return !is_open() && !valve.if_version && valve.request_tag == RequestTag{};
+      return is_unconditional_close() && valve.request_tag == RequestTag{};
     }
   };
   using Queue = std::list<QueuedCommand>;  // Unlike a deque, it allocates nothing while empty.
@@ -93,6 +96,8 @@ class ValveSender {
   /// Gives `outcome` to each open that `predicate` selects, at once unless it may have arrived.
   void withdraw_opens_if(ValveOutcome outcome,
                          const std::function<bool(const QueuedCommand&)>& predicate);
+  /// If `status` lists a close that has overtaken others as applied, so are those.
+  void complete_overtaken_closes(const ValveStatus& status);
   /// Returns the outcome that `status` proves, kUnknown if none can, or kNone if a later one will.
   static ValveOutcome find_outcome(const QueuedCommand& command, const ValveStatus& status);
   /// Binds an unsent command to the version of `status`, which is newer than its acceptance.

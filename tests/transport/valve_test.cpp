@@ -149,6 +149,23 @@ TEST_F(ValveTest, UnreadMessagesAndAFullMessageQueueStopNoOpen) {
   EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
 }
 
+TEST_F(ValveTest, LongQueueOfClosesTakesFewRoundTripsAndDelaysNoOpen) {
+  open_valve(1h);
+  run_for(1s);
+  path.settings.drop_filter = drop_all;
+  std::vector<MessageId> close_ids(720);
+  std::ranges::generate(close_ids, [this] { return close_valve(); });
+  const MessageId open_id = open_valve(1h, 5min);
+  run_for(1s);
+  path.history.clear();
+  path.settings.drop_filter = {};
+  run_for(1min);
+  EXPECT_LE(std::ranges::count_if(path.history, is_valve_command), 4);
+  for (const MessageId id : close_ids) ASSERT_EQ(get_status(id).state, ValveCommandState::kApplied);
+  EXPECT_EQ(get_status(open_id).state, ValveCommandState::kApplied);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
 TEST_F(ValveTest, CancelRemovesUnsentCommandsAndClosesAfterASentOpen) {
   const MessageId close_id = close_valve();
   const MessageId open_id = open_valve(1h);
