@@ -14,7 +14,7 @@ A proof names two histories that give the deciding node the same input and need 
 
 | Issue | Proof, and the fix that fails | Test |
 | --- | --- | --- |
-| [Quorum of thieves; empty pump without a site list](empty-pump-serves-thief.md) | Before the theft, the same devices sent the same frames and had to be served. A larger quorum only raises the number. Without a list there is no number to wait for. | `SafeStartQuorumTest.IdleQuorumEndsTheWaitWithoutTheOthers` (the honest history), `test_empty_pump_without_a_site_list_serves_but_confirms_nothing` |
+| [Quorum of thieves; empty pump without a site list](empty-pump-serves-thief.md) | Before the theft, the same devices sent the same frames and had to be served. A larger quorum only raises the number. Without a list there is no number to wait for. | `QuorumOfThievesIsServedUntilAnHonestNodeIsHeard`, `test_empty_pump_without_a_site_list_serves_but_confirms_nothing` |
 | [Outdated authority takes a site's name](outdated-authority-moves.md) | The copy is offline, and equals an idle original. Its order equals a repeated revocation, which must succeed. | `test_copy_shows_its_date_and_its_order_is_reported_as_changing_nothing` |
 | [Corrupt order of 0.1.0](first-release-forgets-corrupt-order.md) | Only a digest is left, and the subsets grow exponentially. A neighbour's word may be the thief's. | `DestroyedOrderAmongNewerIdsIsReportedAsLostUntilItIsSubmitted` |
 | [Image drops a close](pump-image-drops-close.md) | The close reached no other node. Closing at every start would end all irrigation at each restart. | `PumpImageThatLacksAnUndeliveredCloseShowsTheValveAsOpen` |
@@ -59,6 +59,7 @@ A proof names two histories that give the deciding node the same input and need 
 | --- | --- | --- |
 | Copies after about 60 loans | The ledger's spill, which 0.3.0 had | Fixed: `ReadingsOfLoansThatOverflowTheLedgerStayWithTheirPumps` |
 | `unordered` once the log has evicted the pump's last series | A record of the last series. It is unsound for coverage, but sound for order, because boots do not overlap. | Fixed: `RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered` |
+| `unordered` after 8 boots and a wrapped log during a loan, without a lost disk | Keep the last series of each pump in that record, instead of the last 8. | Open |
 | An empty pump with a site list serves a thief that has erased its disk | Wait for a quorum of the listed controllers, and remember across a restart that none has confirmed. A new farm then needs that quorum, or one `confirm-restore`. | Open |
 | An outdated authority's order, over 16 tables ahead, ends moves and is `applied` | The node cannot know, but `submit` can say so, and name those moves. | Open |
 | A cursor from before a lost disk skips readings that an earlier release stored before the first refill | Give those rows a new range once a controller proves the loss. Readings then repeat instead. | Open |

@@ -8,7 +8,7 @@ The verdicts are from a model review of the difference from `4c7dd4c`. It read t
 
 | Retired or changed | Now | Verdict |
 | --- | --- | --- |
-| `random_holder_test.cpp` | `RandomReadingTest`, R1 to R5 | As strict after the repairs below, except for counts after a controller's lost disk |
+| `random_holder_test.cpp` | `RandomReadingTest`, R1 to R5 | As strict after the repairs below, except for counts after a controller's lost disk, and the order of a wrapped log |
 | `uncounted_gap_test.cpp`, `upgraded_gap_test.cpp`, `test_uncounted_gaps.py`; in `holder_test.cpp` the orphan ranges, earlier disks, branches and `LossAccountTest` | R1, R2; `ReportedCoverageTest`, `range_migration_test.cpp`, `test_coverage.py` | **Weaker by design.** A loss at both ends, or of a revoked controller's readings after a backup, was `readings_lost`. It is now `unverified`, with `disk_lost`. |
 | `holder_test.cpp`: audits, backfills, former pumps | R5 | Equal |
 | `holder_test.cpp`: ledger overflow, order of a wrapped log, copies after a restart, request ids after a backfill | The same tests | They had been dropped or loosened although still promised, and are back. |
@@ -30,7 +30,7 @@ The verdicts are from a model review of the difference from `4c7dd4c`. It read t
 
 ## What the new oracles had lost
 
-No repair found a defect in the product.
+None of these repairs found a defect in the product.
 
 | Gap | Repair | Evidence |
 | --- | --- | --- |
@@ -47,5 +47,6 @@ The first mutation of the fail-safes removed only two, which cover an unnoticed 
 ## Exemptions that remain
 
 - A pump that lacks a move, or whose controller has lost it, may show `closed` for 130 s. The oracle takes that age from the pump's own `observed_at`; the old test measured it.
+- `check_intact_history()` allows `unordered` readings once the log has wrapped; the old test did not. Without that, seeds 9 and 121 fail, both after 8 or more boots during a loan.
 - A command at a pump that was not the owner may stay queued. The old test sent only closes there, and required an outcome.
 - Neither random test starts the pump's wait for witnesses. `SafeStartTest` and the simulator do.

@@ -108,6 +108,22 @@ TEST_P(SafeStartQuorumTest, IdleQuorumEndsTheWaitWithoutTheOthers) {
   EXPECT_TRUE(is_valve_open(0));
 }
 
+// A limit: the pump has the same disk and frames as in the previous test.
+TEST_F(SafeStartTest, QuorumOfThievesIsServedUntilAnHonestNodeIsHeard) {
+  create_farm(5);
+  isolate_pump_with_thieves(3);
+  pump.restart_node();
+  ASSERT_TRUE(controllers[0]->get_node().send_message(pump.id, to_bytes("stolen")));
+  mesh.run_for(60s);
+  EXPECT_EQ(count_stored_messages(), 6);
+
+  set_connected(3, true);
+  mesh.run_for(60s);
+  std::ignore = controllers[0]->get_node().send_message(pump.id, to_bytes("stolen"));
+  mesh.run_for(60s);
+  EXPECT_EQ(count_stored_messages(), 6);
+}
+
 TEST_F(SafeStartTest, ClosesGoWhileThePumpWaitsAndTheOperatorEndsTheWait) {
   create_farm(5, /*has_single_neighbor=*/true);
   for (const std::size_t index : {0, 1})
