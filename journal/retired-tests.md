@@ -3,6 +3,7 @@
 The case tests of 0.3.0 asserted inferences that no longer exist. Each must map to an invariant ([R1 to R5](../docs/transport.md#invariants),
 [V1 to V4](../docs/valves.md#invariants)) or a [limit](../docs/limits.md), and a changed fault test must be as strict as before.
 The verdicts are from a model review of the difference from `4c7dd4c`. It read the random tests in full, and mapped the deleted case tests by name and group.
+It only sampled the rewrite of `tests/audit/promise_check`.
 
 ## Mapping
 
@@ -17,6 +18,7 @@ The verdicts are from a model review of the difference from `4c7dd4c`. It read t
 | `ValveFaultTest` (2) | `ValveOracle`, V1 to V4 | Stricter after the repairs below, except for the two exemptions there |
 | `valve_safety_test.cpp`, `move_history_test.cpp` | V2; `valve_move_test.cpp` | Equal. Opens that ran across a controller's boot are now `cancelled`, by rule. |
 | `valve_state_test.cpp`, `UnreportedStallTest`, the mount tests of `test_valve_states.py` | V1, V3, the position check; `ValveVersionTest` | Equal; no exemption for a rollback is left |
+| `PowerLossAtEveryWrite*` | The same faults | Equal: the open must now run, and `unknown` replaces the exemption for an unreported one |
 | Tests of the state `stored` | V4 | The state is gone. |
 | Retries across pump disks, `ControllerRemembers*` | The oracle's check of request ids; `RequestRetryTest` | Equal |
 | Black-box valve tests with a stopped controller | A paused or running one | Equal; a boot now cancels the open |
@@ -49,4 +51,5 @@ The first mutation of the fail-safes removed only two, which cover an unnoticed 
 - A pump that lacks a move, or whose controller has lost it, may show `closed` for 130 s. The oracle takes that age from the pump's own `observed_at`; the old test measured it.
 - `check_intact_history()` allows `unordered` readings once the log has wrapped; the old test did not. Without that, seeds 9 and 121 fail, both after 8 or more boots during a loan.
 - A command at a pump that was not the owner may stay queued. The old test sent only closes there, and required an outcome.
+- In a queue of over 32 valve commands, the newest close stands for the earlier ones. Only `LongQueueOfClosesTakesFewRoundTripsAndDelaysNoOpen` is written for that, without faults.
 - Neither random test starts the pump's wait for witnesses. `SafeStartTest` and the simulator do.
