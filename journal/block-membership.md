@@ -8,7 +8,8 @@ an unrevoked controller that the list lacks. The result also clears `has_site_li
 changes its block leaves no such evidence.
 
 The first version missed the usual way to add a controller: an independent test installed a spare, which the old list does have. A spare that has ever been heard
-would have failed every block for good after one bench test, so only one that the pump hears now counts.
+would have failed every block for good after one bench test, so only one that the pump has heard in the last 5 minutes counts. Taking a known valve position
+as that evidence was wrong: a queued close shows a shelved spare as `closing` for good.
 
 **A site that is gone.** Its revoked controller failed every command of its block, for good.
 

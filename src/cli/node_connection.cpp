@@ -97,6 +97,14 @@ Result<std::optional<NodeId>> NodeConnection::find_device(const SelectorOptions&
   return resolve_device(*options.selector, *sites);
 }
 
+void NodeConnection::warn_about_quarantine() {
+  const auto status = call_method<client::Status>(&client::NodeClient::get_status);
+  if (status && status->is_quarantined &&
+      (status->is_restored || status->uptime_s >= client::kQuarantineAlarmDelay.count())) {
+    fmt::print(stderr, "Warning: pump {}: {}\n", status->node, client::kQuarantineNotice);
+  }
+}
+
 Error NodeConnection::convert_error(const client::RequestError& error) {
   const std::set<std::string_view> input_codes{
       "bad_request", "cursor_ahead",       "payload_too_large", "invalid_destination",

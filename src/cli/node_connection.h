@@ -50,6 +50,9 @@ class NodeConnection {
         .map_error(convert_error);
   }
 
+  /// Says on stderr if the node is a pump that sends only closes, beyond an ordinary start.
+  void warn_about_quarantine();
+
   /// For streams that wait for new items.
   void disable_timeout() { timeout_.reset(); }
   void restart_timeout() { client_.restart_timeout(); }

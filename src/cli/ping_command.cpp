@@ -37,6 +37,7 @@ Result<> run_ping(const PingOptions& options, Output& output) {
   NodeConnection connection(options.connection);
   FIELDMESH_TRY(connection.connect_socket());
   FIELDMESH_TRY_ASSIGN(const auto controller, connection.find_device(options.controller));
+  connection.warn_about_quarantine();
   const client::Json request{
       {"method", "ping"}, {"controller", *controller}, {"timeout_s", options.wait_s}};
   FIELDMESH_TRY_ASSIGN(const auto result, connection.call_method<client::Json>(

@@ -50,6 +50,7 @@ Result<> run_send(const SendOptions& options, Output& output) {
   }
   FIELDMESH_TRY_ASSIGN(const auto sent, connection.call_method<client::SendResult>(
                                             &NodeClient::send_message, destination, payload));
+  if (greeting.role == Role::kPump) connection.warn_about_quarantine();
   if (!options.should_wait) {
     print_state(sent, MessageState::kQueued, output);
     return {};

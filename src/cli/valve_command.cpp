@@ -150,6 +150,7 @@ Result<Json> command_pump_group(const ValveOptions& options, const std::string& 
       Json result,
       valves.send_to_group(options.block, request).map_error(NodeConnection::convert_error));
   if (options.should_wait) wait_for_outcomes(valves, options.timeout_s, progress, result);
+  if (options.method == "valve_open") connection.warn_about_quarantine();
   wait_for_dating_margin(options, connection);
   return result;
 }
@@ -228,6 +229,7 @@ Result<> send_command(const ValveOptions& options, NodeConnection& connection,
                        send_request(connection, request).map_error(add_status_hint));
   OutcomeProgress progress;
   if (options.should_wait) wait_for_outcomes(valves, options.timeout_s, progress, result);
+  if (options.method == "valve_open") connection.warn_about_quarantine();
   const Json& command = result["valves"][0]["command"];
   output.print_result(command, describe_valve_command(command));
   if (!options.should_wait || command.at("state") == "applied") return {};

@@ -294,12 +294,7 @@ Reply<std::set<NodeId>> ValveClient::list_own_controllers() {
   FIELDMESH_TRY_ASSIGN(const Json state, fetch_revocations(send_request));
   assignments_ = parse_assignments(state.at("assignments"));
   revoked_ids_ = state.at("revoked").get<std::set<NodeId>>();
-  std::set<NodeId> ids;
-  for (Json request{{"method", "controllers"}};; request["after"] = *ids.rbegin()) {
-    FIELDMESH_TRY_ASSIGN(const Json page, send_request(request));
-    if (page.at("controllers").empty()) break;
-    ids.merge(page.at("controllers").get<std::set<NodeId>>());
-  }
+  FIELDMESH_TRY_ASSIGN(std::set<NodeId> ids, read_controller_pages({{"method", "controllers"}}));
   for (const Site& site : sites_) {
     if (find_pump(site) == pump_id_ && !site.is_spare) ids.insert(site.id);
   }
@@ -398,20 +393,27 @@ std::set<NodeId> ValveClient::find_unlisted_ids(std::set<NodeId> ids,
 }
 
 std::set<NodeId> ValveClient::find_running_spares(const std::set<NodeId>& own_ids) {
-  std::vector<Json> requests;
-  for (const Site& site : sites_) {
-    if (!site.is_spare || !own_ids.contains(site.id) || revoked_ids_.contains(site.id)) continue;
-    requests.push_back(
-        {{"method", "valve_status"}, {"controller", site.id}, {"message_id", kUnusedMessageId}});
-  }
-  const std::vector<Reply<Json>> replies = client_.send_requests(timeout_, requests);
   std::set<NodeId> ids;
-  for (std::size_t index = 0; index < replies.size(); ++index) {
-    // The position of a silent controller is unknown.
-    if (!replies[index] || replies[index]->at("valve_state").at("position") != "unknown")
-      ids.insert(requests[index].at("controller").get<NodeId>());
+  for (const Site& site : sites_) {
+    if (site.is_spare && own_ids.contains(site.id) && !revoked_ids_.contains(site.id))
+      ids.insert(site.id);
+  }
+  if (ids.empty()) return ids;
+  // A failure must not prevent a close, so each spare then counts as running.
+  if (const auto heard_ids = read_controller_pages(
+          {{"method", "controllers"}, {"heard_within_s", kRunningSpareWindow.count()}})) {
+    std::erase_if(ids, [&](NodeId id) { return !heard_ids->contains(id); });
   }
   return ids;
+}
+
+Reply<std::set<NodeId>> ValveClient::read_controller_pages(Json request) {
+  for (std::set<NodeId> ids;; request["after"] = *ids.rbegin()) {
+    FIELDMESH_TRY_ASSIGN(const Json page,
+                         client_.call_method<Json>(timeout_, &NodeClient::send_request, request));
+    if (page.at("controllers").empty()) return ids;
+    ids.merge(page.at("controllers").get<std::set<NodeId>>());
+  }
 }
 
 RequestError ValveClient::describe_foreign_controller(NodeId controller, const Site* site) const {

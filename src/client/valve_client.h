@@ -10,6 +10,9 @@
 
 namespace fieldmesh::client {
 
+/// A spare that was heard this recently may have been installed in any block.
+inline constexpr std::chrono::seconds kRunningSpareWindow{300};
+
 /// The name of a block, or nullopt for every controller.
 using ValveGroup = std::optional<std::string>;
 
@@ -58,8 +61,10 @@ class ValveClient {
   /// Returns the unrevoked ids of both arguments that the site list lacks. Any block may have them.
   std::set<NodeId> find_unlisted_ids(std::set<NodeId> ids,
                                      const std::map<NodeId, NodeId>& foreign_ids) const;
-  /// Returns the spares that this pump hears now. They may have been installed in any block.
+  /// Returns the unrevoked spares that this pump has heard within kRunningSpareWindow.
   std::set<NodeId> find_running_spares(const std::set<NodeId>& own_ids);
+  /// `request` is a call of `controllers`.
+  Reply<std::set<NodeId>> read_controller_pages(Json request);
   RequestError describe_foreign_controller(NodeId controller, const Site* site) const;
 
   BlockingClient& client_;

@@ -10,6 +10,7 @@
 #include "station/reading_cursor.h"
 #include "station/schema.h"
 #include "station/sqlite_pump_store.h"
+#include "station/system_wall_clock.h"
 #include "station/uptime_record.h"
 
 namespace fieldmesh::daemon {
@@ -92,15 +93,18 @@ class PumpRole final : public NodeRole {
 
   Json list_controllers(Request& request) const {
     const NodeId after = request.take_optional<NodeId>("after").value_or(kNoNode);
+    const auto max_silence = request.take_optional<std::chrono::seconds>("heard_within_s");
     request.reject_unknown_fields();
     std::set<NodeId> ids;
     for (const ControllerStatus& controller : node_.list_controllers()) {
-      if (!controller.is_moved_away) ids.insert(controller.id);
+      const auto silence = std::chrono::abs(station::get_system_time() - controller.last_seen_at);
+      if (!controller.is_moved_away && (!max_silence || silence < *max_silence))
+        ids.insert(controller.id);
     }
     try {
       for (const Command& command : store_.load_queued_commands()) {
         // A close of all valves must withdraw every open, even one for a controller never heard.
-        if (command.kind == MessageKind::kValve &&
+        if (!max_silence && command.kind == MessageKind::kValve &&
             make_valve_status(command).command.action == ValveAction::kOpen) {
           ids.insert(command.destination);
         }

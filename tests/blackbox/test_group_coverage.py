@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_mesh import PUMP, SCENARIO, TIMEOUT_S, wait_until
+from test_wall_clock import FakeClock
 
 OTHER_PUMP, OWN, FOREIGN, SPARE = 5, 2, 3, 4
 ROSTER = f"""id,role,x_m,y_m,pump_id,block,site
@@ -194,7 +195,8 @@ def test_block_fails_while_a_heard_controller_is_unlisted(station, run_valve, un
     document["sites"] = [site for site in document["sites"] if site["id"] != unlisted_id]
     station.site_list_path.write_text(json.dumps(document))
     station.start_server()
-    assert f"({unlisted_id})" in wait_until(lambda: station.get_alarms().get("controllers_unlisted"))
+    alarm = wait_until(lambda: station.get_alarms().get("controllers_unlisted"))
+    assert f"({unlisted_id})" in alarm
     for result in (
         run_valve("open", "--block=East", "--duration=1h", expected_status=1),
         run_valve("close", "--block=East", expected_status=1),
@@ -217,9 +219,11 @@ def test_block_fails_while_a_listed_spare_is_running(station, local_mesh, run_va
     assert (list_members(result), result["unlisted_controllers"]) == ([50], [OWN])
     assert f'({OWN} "Orchard")' in station.get_alarms()["controllers_unlisted"]
 
-    for node_id in (OWN, PUMP):
-        local_mesh.stop_node(node_id)
-    local_mesh.start_nodes(PUMP)
+    local_mesh.stop_node(OWN)
+    run_valve("close", OWN)
+    clock = FakeClock(station)
+    clock.set_offset(301)
+    clock.start_pump()
     run_valve("close", "--block=East")
 
 

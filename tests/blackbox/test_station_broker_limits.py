@@ -7,7 +7,7 @@ import time
 import pytest
 import test_station_mqtt
 from local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
-from test_station_bridge_faults import add_unheard_sites, publish_close_all
+from test_station_bridge_faults import add_unheard_sites, publish_close_all, publish_valve_command
 
 broker = test_station_mqtt.broker
 
@@ -88,6 +88,18 @@ def test_bridge_uses_only_what_the_broker_offers(station, broker, settings):
     assert "result" in json.loads(broker.queues["response"].get(timeout=TIMEOUT_S).payload)
     station.stop_server(signal.SIGKILL)
     wait_until(lambda: list_states(broker) == [b"online", b"offline"])
+
+
+@pytest.mark.parametrize("topic", ["state/conn", f"device/{RELAY}/event/response"])
+def test_denied_topic_is_named_and_stops_nothing_else(station, broker, tmp_path, topic):
+    (tmp_path / "acl").write_text(f"topic readwrite #\ntopic deny application/{PUMP}/{topic}\n")
+    restart_broker(broker, f"acl_file {tmp_path}/acl")
+    station.deliver_readings(b"reading")
+    broker.start_bridge()
+    assert broker.read_event("up")["text"] == "reading"
+    publish_valve_command(station, broker, action="close")
+    wait_until(station.get_valve_commands)
+    wait_for_alarm(station, f"PUBLISH refused for application/{PUMP}/{topic}")
 
 
 def create_certificate(station, directory, name, address, *options):

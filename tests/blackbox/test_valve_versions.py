@@ -162,3 +162,19 @@ def test_unconditional_open_that_a_close_has_overtaken_is_shown_and_ends(station
     wait_until(is_overtaken_open_accepted)
     assert (wait_for_outcome(station), list_actions(station)[-2:]) == ("applied", ["close", "open"])
     assert wait_until(lambda: station.get_valve_commands()[0]["closed_by"]) == "duration"
+
+
+def test_commands_that_a_quarantine_holds_back_say_so(station, run_valve, run_on_node):
+    station.deliver_readings(b"first contact")
+    for node_id in (RELAY, PUMP):
+        station.mesh.stop_node(node_id)
+    station.mesh.start_nodes(PUMP)
+    wait_until(lambda: station.mesh.get_status(PUMP)["uptime_s"] > 5)
+    for result in (
+        run_valve("open", RELAY, "--duration=1h"),
+        run_valve("open", "--block=North", "--duration=1h"),
+        run_on_node(PUMP, "send", "--to", RELAY, "message"),
+        run_on_node(PUMP, "ping", RELAY, "--wait=1", expected_status=1),
+    ):
+        assert "sends only closes" in result.stderr
+    assert run_valve("close", RELAY).stderr == ""

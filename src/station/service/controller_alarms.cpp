@@ -12,8 +12,6 @@ constexpr std::chrono::days kIncidentAlarmDuration{1};
 /// Either leaves 8 of an outbox's 10 hours, at a reading every 30 s.
 constexpr std::chrono::hours kAlarmSilence{2};
 constexpr int kAlarmOutboxPercent = 20;
-/// A spare that has been switched off again raises no alarm.
-constexpr std::chrono::minutes kSpareSilence{5};
 
 template <typename Predicate>
 std::vector<NodeId> find_unrevoked_ids(const ControllerTable& table, Predicate is_match) {
@@ -66,7 +64,8 @@ std::optional<std::string> check_unlisted_controllers(std::vector<NodeId> ids,
   for (const auto& [id, entry] : table.entries) {
     const Site* site = sites.find_site(id);
     if (site != nullptr && site->id == id && site->is_spare &&
-        now - entry.last_seen_at.value_or(WallTime{}) < kSpareSilence)
+        std::chrono::abs(now - entry.last_seen_at.value_or(WallTime{})) <
+            client::kRunningSpareWindow)
       ids.push_back(id);
   }
   std::erase_if(ids, [&table](NodeId id) { return table.revoked_ids.contains(id); });

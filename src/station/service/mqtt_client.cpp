@@ -160,13 +160,13 @@ void MqttClient::read_limits(const mosquitto_property* properties) {
 }
 
 template <typename Function>
-PacketId MqttClient::send_request(Function send_packet, bool is_optional,
+PacketId MqttClient::send_request(Function send_packet, const std::string& topic, bool is_optional,
                                   std::size_t publication_size) {
   last_request_time_ = std::chrono::steady_clock::now();
   int id = 0;
   check_status(send_packet(&id));
   requests_[PacketId{id}] = {last_request_time_, is_optional,
-                             window_.record_request(publication_size), publication_size > 0};
+                             window_.record_request(publication_size), publication_size > 0, topic};
   optional_refusals_.erase(PacketId{id});
   return PacketId{id};
 }
@@ -177,12 +177,12 @@ PacketId MqttClient::subscribe_topics(const std::string& filter, bool is_optiona
         return mosquitto_subscribe_v5(handle_.get(), id, filter.c_str(), qos_,
                                       MQTT_SUB_OPT_RETAIN_AS_PUBLISHED, nullptr);
       },
-      is_optional);
+      filter, is_optional);
 }
 
 PacketId MqttClient::unsubscribe_topics(const std::string& filter) {
   return send_request(
-      [&](int* id) { return mosquitto_unsubscribe(handle_.get(), id, filter.c_str()); });
+      [&](int* id) { return mosquitto_unsubscribe(handle_.get(), id, filter.c_str()); }, filter);
 }
 
 PacketId MqttClient::publish_message(const MqttMessage& message, bool is_optional) {
@@ -197,7 +197,7 @@ PacketId MqttClient::publish_message(const MqttMessage& message, bool is_optiona
         // QoS 0 has no acknowledgement. The answer to a later probe shows that it has arrived.
         return mosquitto_unsubscribe(handle_.get(), id, kProbeFilter);
       },
-      is_optional, size);
+      message.topic, is_optional, size);
   transfer_deadline_ = std::max(
       transfer_deadline_, last_request_time_ + std::chrono::seconds(size / kMinBytesPerSecond));
   return packet;
@@ -331,7 +331,9 @@ void MqttClient::handle_acknowledgement(const char* packet_name, PacketId packet
   const auto request = requests_.find(packet);
   if (request == requests_.end()) return;
   const auto describe_refusal = [&] {
-    return fmt::format("{} refused: {}", packet_name, mosquitto_reason_string(reason_code));
+    const std::string& topic = request->second.topic;
+    return fmt::format("{} refused{}{}: {}", packet_name, topic.empty() ? "" : " for ", topic,
+                       mosquitto_reason_string(reason_code));
   };
   if (reason_code < MQTT_RC_UNSPECIFIED || request->second.is_optional) {
     if (reason_code >= MQTT_RC_UNSPECIFIED) optional_refusals_[packet] = describe_refusal();

@@ -94,6 +94,7 @@ class MqttClient {
     bool is_optional = false;
     PublishWindow::Request load;
     bool is_publication = false;
+    std::string topic;
   };
 
   struct Stall {
@@ -111,7 +112,7 @@ class MqttClient {
   void read_limits(const mqtt5__property* properties);
   /// `send_packet` takes the address at which to store the packet's id, and returns a status.
   template <typename Function>
-  PacketId send_request(Function send_packet, bool is_optional = false,
+  PacketId send_request(Function send_packet, const std::string& topic, bool is_optional = false,
                         std::size_t publication_size = 0);
   /// Waits for at most `timeout`, and then reads and writes what it can. Returns a status.
   [[nodiscard]] int poll_connection(std::chrono::milliseconds timeout);

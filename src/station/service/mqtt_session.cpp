@@ -89,7 +89,7 @@ MqttSession::MqttSession(StationContext& station, const BrokerOptions& broker,
   progress_.start_connection(id_, parse_connection_id(state.connection), checkpoint_);
   connect_to_pump();
   // A broker that has crashed restores `online`, but not the will that would have replaced it.
-  if (!pump_ && state.payload != "offline") client_.publish_message(make_state_message("offline"));
+  if (!pump_ && state.payload != "offline") publish_state("offline");
 }
 
 std::map<std::string, MqttMessage> MqttSession::read_retained_messages() {
@@ -125,7 +125,7 @@ void MqttSession::connect_to_pump() {
   loaded_change_serial_ = progress_.get_position().acknowledged_change_serial;
   for (MqttCommand& command : commands_) command.mark_outage();
   client_.subscribe_topics(get_command_filter());
-  online_packet_ = client_.publish_message(make_state_message("online"));
+  online_packet_ = publish_state("online");
 }
 
 bool MqttSession::check_pump_connection() {
@@ -141,8 +141,15 @@ bool MqttSession::check_pump_connection() {
   events_.clear();
   // In this order, so that no command is received that was published after `offline`.
   unsubscribe_packet_ = client_.unsubscribe_topics(get_command_filter());
-  client_.publish_message(make_state_message("offline"));
+  publish_state("offline");
   return false;
+}
+
+std::optional<std::string> MqttSession::get_error() const {
+  for (const auto* error : {&error_, &event_refusal_, &response_refusal_}) {
+    if (*error) return *error;
+  }
+  return state_refusal_;
 }
 
 std::string MqttSession::get_command_filter() const {
@@ -206,7 +213,11 @@ void MqttSession::queue_response(MqttMessage response) {
 
 void MqttSession::record_progress() {
   progress_.record_confirmation(client_.get_confirmed_time(), get_steady_time());
-  if (online_packet_ && client_.is_acknowledged(*online_packet_)) online_packet_.reset();
+  if (online_packet_ && client_.is_acknowledged(*online_packet_)) {
+    state_refusal_ = client_.find_refusal(*online_packet_);
+    if (state_refusal_) *state_refusal_ += "; readings and commands run";
+    online_packet_.reset();
+  }
   if (unsubscribe_packet_ && client_.is_acknowledged(*unsubscribe_packet_))
     unsubscribe_packet_.reset();
   for (; !sent_events_.empty(); sent_events_.pop_front()) {
@@ -227,7 +238,9 @@ void MqttSession::record_progress() {
     if (refusal && shorten_response(response)) {
       responses_.push_front(std::move(response));
     } else if (refusal) {
-      spdlog::warn("discarding a response: {}", *refusal);
+      response_refusal_ = *refusal + "; commands run, but get no response";
+    } else {
+      response_refusal_.reset();
     }
   }
 }
@@ -349,8 +362,9 @@ void MqttSession::publish_next_response() {
   MqttMessage response = std::move(responses_.front());
   responses_.pop_front();
   while (!client_.fits_packet_limit(response)) {
-    if (!shorten_response(response))
-      return spdlog::warn("discarding a response: {}", client_.describe_excess_size(response));
+    if (shorten_response(response)) continue;
+    response_refusal_ = client_.describe_excess_size(response);
+    return;
   }
   const PacketId packet = client_.publish_message(response, /*is_optional=*/true);
   sent_responses_.push_back({std::move(response), packet});
@@ -375,6 +389,10 @@ MqttMessage MqttSession::make_event(std::string_view device, std::string_view ev
                                     const Json& payload) const {
   return {fmt::format("{}/device/{}/event/{}", topic_prefix_, device, event),
           serialize_json(payload)};
+}
+
+PacketId MqttSession::publish_state(const char* state) {
+  return client_.publish_message(make_state_message(state), /*is_optional=*/true);
 }
 
 MqttMessage MqttSession::make_state_message(const char* state) const {

@@ -22,8 +22,8 @@ class MqttSession {
   void exchange_messages();
   /// True while the broker has yet to accept the subscription and the state `online`.
   bool is_starting() const { return pump_ && online_packet_; }
-  /// Why no readings are being published.
-  const std::optional<std::string>& get_error() const { return error_ ? error_ : event_refusal_; }
+  /// Why readings, the state or responses are not being published.
+  std::optional<std::string> get_error() const;
 
  private:
   struct Event {
@@ -69,6 +69,7 @@ class MqttSession {
   void queue_response(MqttMessage response);
   MqttMessage make_event(std::string_view device, std::string_view event,
                          const Json& payload) const;
+  PacketId publish_state(const char* state);
   MqttMessage make_state_message(const char* state) const;
 
   StationContext& station_;
@@ -90,6 +91,9 @@ class MqttSession {
   std::optional<std::string> error_;
   /// Set until the broker accepts the next event, which is sent alone.
   std::optional<std::string> event_refusal_;
+  std::optional<std::string> state_refusal_;
+  /// Set until the broker accepts another response.
+  std::optional<std::string> response_refusal_;
   /// When to connect to the node or to query the inbox again.
   SteadyTime poll_time_;
   InboxCursor loaded_cursor_{};
