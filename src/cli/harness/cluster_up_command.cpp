@@ -1,4 +1,5 @@
 #include <cstring>
+#include <thread>
 
 #include "authority/identity_export.h"
 #include "cli/harness/sandbox_options.h"
@@ -157,6 +158,8 @@ Result<> run_up(const UpOptions& options, Output& output) {
         options.root.native(), config.source);
   }
   FIELDMESH_TRY(cluster::start_sandbox(directory, config));
+  // A pump cancels an open that follows its controller's boot by less than a status's transit time.
+  std::this_thread::sleep_for(1s);
 
   nlohmann::ordered_json nodes;
   for (const SandboxNode& node : config.nodes) {
