@@ -1,6 +1,6 @@
 # A heal after many large orders misses its 60 s
 
-**Open. Found by** an independent test on real processes: 40 nodes in a line, on `oqpsk-250k` in low power, missed 150 orders of 50 ids.
+**Found by** an independent test on real processes: 40 nodes in a line, on `oqpsk-250k` in low power, missed 150 orders of 50 ids.
 The last one had the key 132 to 147 s after the heal. The same ids as one cumulative order took 46 to 53 s, and `gfsk-2m` took 45 s.
 Version 0.2.0 missed the deadline too, with 93 s in one run; whether the difference is a regression was not examined.
 
@@ -66,4 +66,8 @@ where its neighbours gain orders too and it follows the flood. Six seeds needed 
 
 None met the deadline, and two seeds do not separate a gain from chance, so none was kept.
 
-**Test.** `test_line_heals_in_time_after_many_large_orders`, an expected failure.
+**Resolved** by sending less: [packed orders and earlier compaction](revocation-state-that-does-not-age.md) leave 10 orders of the 150.
+Six seeds need 32 to 52 s. The line's throughput is unchanged, so orders that no authority compacts, such as those that 0.3.0 signed,
+are as slow as above.
+
+**Test.** `CatchUpDeadlineTest.LineHealsInTimeAfterManyLargeOrders`.

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "authority/order_compaction.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
@@ -127,6 +128,8 @@ SignedOrder Authority::sign_order(const NodeIdSet& ids, const AssignmentRecord& 
   if (const auto token_index = ledger_.get_order_token_index()) {
     contents.token = token_chain_.compute_token(*token_index);
   }
+  ByteVector packed_words;
+  pack_order_contents(contents, packed_words);
   order.bytes.resize(contents.get_layout().get_total_size());
   encode_order(crypto_, *this, contents, order.bytes);
   return order;

@@ -67,7 +67,12 @@ std::string format_state(const AuthorityState& state) {
   document["sealed_secret"] = encode_hex(state.sealed_secret);
   document["rotation_count"] = state.ledger.get_rotation_count();
   document["token_index"] = state.ledger.get_token_index();
-  document["live_orders"] = state.ledger.get_live_orders();
+  document["live_orders"] = Json::array();
+  document["live_order_bytes"] = Json::array();
+  for (const LiveOrder& order : state.ledger.get_live_orders()) {
+    document["live_orders"].push_back(order.ids);
+    document["live_order_bytes"].push_back(order.is_withdrawn ? 0 : order.stored_bytes);
+  }
   document["assignments"] = encode_record(state.ledger.get_assignments());
   document["sites"] = state.sites;
   document["retired_keys"] = encode_retired_keys(state.retired_keys);
@@ -106,9 +111,9 @@ AuthorityState convert_state(Json& document) {
     state.ledger = OrderLedger(document.at("rotation_count"), document.at("live_orders"));
     return state;
   }
-  state.ledger =
-      OrderLedger(document.at("rotation_count"), document.at("live_orders"),
-                  document.at("token_index"), convert_record(document.at("assignments")));
+  state.ledger = OrderLedger(document.at("rotation_count"), document.at("live_orders"),
+                             document.at("token_index"), convert_record(document.at("assignments")),
+                             document.value("live_order_bytes", std::vector<std::size_t>{}));
   state.retired_keys = parse_retired_keys(document.value("retired_keys", Json::array()));
   state.revoked_by_replacement = document.value("revoked_by_replacement", NodeIdSet{});
   state.spare_records = parse_spare_records(document.value("spare_records", Json::array()));

@@ -2,16 +2,18 @@
 
 #include <algorithm>
 
-#include "core/epoch/order.h"
+#include "authority/order_compaction.h"
+#include "host/order_ids.h"
 #include "host/text.h"
 
 namespace fieldmesh {
 namespace {
 
 static_assert(OrderLedger::kMaxLiveOrderCount < kMaxStoredOrderCount);
+static_assert(OrderLedger::kMaxLiveOrderBytes < kMaxStoredOrderBytes);
 
-/// The number of orders merged into a multi-chunk order when the log reaches its limit.
-constexpr std::size_t kOverflowMergeCount = 16;
+/// The most that kMaxRevokedCount ids below kIndexedIdLimit take after compaction.
+constexpr std::size_t kFullStateBytes = 78'000;
 /// Prevents one mistyped count from exhausting the range, which cannot be undone.
 constexpr std::uint32_t kMaxRotationStep = 10000;
 /// The orders that a restore assumes to be missing. A reused token only slows its order down.
@@ -19,15 +21,22 @@ constexpr int kRestoreSkipCount = 4;
 /// The number of consecutive replacements with moves that can be withdrawn.
 constexpr std::size_t kMaxPreviousTableCount = 4;
 
-/// Rotations and assignment tables share the range of epochs.
+/// Rotations and assignment tables share the epochs that the revoked ids leave.
 std::uint32_t get_max_rotation_count(std::uint32_t table_version) {
-  return kMaxRotationCount -
+  return kMaxEpoch - kMaxRevokedCount -
          static_cast<std::uint32_t>(table_version * AssignmentState::kMaxTableCount);
 }
 
 bool has_common_id(const NodeIdSet& left, const NodeIdSet& right) {
   if (left.size() > right.size()) return has_common_id(right, left);
   return std::ranges::any_of(left, [&](NodeId id) { return right.contains(id); });
+}
+
+std::size_t get_id_count(const LiveOrder& order) { return order.ids.size(); }
+
+/// `ids` has all or none of the ids of `order`.
+bool is_covered_by(const LiveOrder& order, const NodeIdSet& ids) {
+  return order.ids.empty() || ids.contains(*order.ids.begin());
 }
 
 Result<> check_order_size(const AssignmentMap& table, const NodeIdSet& ids) {
@@ -41,14 +50,39 @@ Result<> check_order_size(const AssignmentMap& table, const NodeIdSet& ids) {
 
 }  // namespace
 
-OrderLedger::OrderLedger(std::uint32_t rotation_count, std::vector<NodeIdSet> live_orders,
-                         std::uint16_t token_index, AssignmentRecord assignments)
+OrderLedger::OrderLedger(std::uint32_t rotation_count, const std::vector<NodeIdSet>& live_orders,
+                         std::uint16_t token_index, AssignmentRecord assignments,
+                         const std::vector<std::size_t>& stored_bytes)
     : rotation_count_(rotation_count),
       token_index_(token_index),
-      live_orders_(std::move(live_orders)),
       assignments_(std::move(assignments)) {
-  std::ranges::stable_sort(live_orders_, {}, std::ranges::size);
-  for (const NodeIdSet& order : live_orders_) revoked_ids_.insert(order.begin(), order.end());
+  for (const NodeIdSet& ids : live_orders) {
+    revoked_ids_.insert(ids.begin(), ids.end());
+    const std::size_t index = live_orders_.size();
+    const std::size_t byte_count =
+        index < stored_bytes.size() ? stored_bytes[index] : count_unpacked_bytes(ids.size());
+    live_orders_.push_back(
+        {ids, byte_count != 0 ? byte_count : count_packed_bytes(ids), byte_count == 0});
+  }
+  std::ranges::stable_sort(live_orders_, {}, get_id_count);
+}
+
+std::size_t OrderLedger::count_table_bytes() const {
+  if (assignments_.version == 0) return 0;
+  return count_stored_bytes(OrderLayout(assignments_.order_ids.size() +
+                                            encode_table_words(assignments_.table).size() +
+                                            assignments_.history.encode_words().size(),
+                                        OrderLayout::kMaxHeaderBytes));
+}
+
+std::size_t OrderLedger::count_remaining_ids() const {
+  const std::size_t capacity =
+      std::min(kMaxRevokedCount,
+               (kMaxLiveOrderBytes - count_table_bytes()) * kMaxRevokedCount / kFullStateBytes);
+  const auto first_unindexed = revoked_ids_.lower_bound(NodeId{kIndexedIdLimit});
+  const std::size_t used_count =
+      revoked_ids_.size() + std::distance(first_unindexed, revoked_ids_.end());
+  return capacity - std::min(capacity, used_count);
 }
 
 Epoch OrderLedger::get_epoch() const {
@@ -59,6 +93,10 @@ Epoch OrderLedger::get_epoch() const {
 }
 
 Result<NodeIdSet> OrderLedger::record_revocation(const NodeIdSet& ids) {
+  return record_ids(ids, /*has_table=*/false);
+}
+
+Result<NodeIdSet> OrderLedger::record_ids(const NodeIdSet& ids, bool has_table) {
   if (ids.empty()) return make_input_error("a revocation needs at least one id");
   if (ids.contains(kNoNode) || to_underlying(*ids.rbegin()) > kMaxNodeId) {
     return make_input_error("revoked ids must be between 1 and {}", kMaxNodeId);
@@ -70,33 +108,61 @@ Result<NodeIdSet> OrderLedger::record_revocation(const NodeIdSet& ids) {
                             new_id_count, revoked_ids_.size(), kMaxRevokedCount);
   }
 
-  NodeIdSet listed_ids = add_overlapping_orders(ids);
-  if (new_id_count == 0) return listed_ids;  // Up-to-date nodes will not store this order.
-
-  std::erase_if(live_orders_, [&](const NodeIdSet& order) { return has_common_id(order, ids); });
-  for (std::size_t count = count_orders_to_merge(listed_ids.size()); count > 0; --count) {
-    listed_ids.merge(live_orders_.front());
-    live_orders_.erase(live_orders_.begin());
+  if (to_underlying(get_epoch()) + new_id_count > kMaxEpoch) {
+    return make_input_error("cannot revoke {} more ids: the epoch is {} and the limit is {}",
+                            new_id_count, to_underlying(get_epoch()), kMaxEpoch);
   }
-  insert_live_order(listed_ids);
+  NodeIdSet required_ids = add_overlapping_orders(ids);
+  if (required_ids.size() > kMaxOrderIdCount) {
+    return make_input_error(
+        "the order would list {} ids, {} of them from the orders of already revoked ids, and the "
+        "limit is {}; revoke the ids in several orders",
+        required_ids.size(), required_ids.size() - new_id_count, kMaxOrderIdCount);
+  }
+  if (new_id_count == 0) return required_ids;  // Up-to-date nodes will not store this order.
+
+  std::vector<const LiveOrder*> others;
+  for (const LiveOrder& order : live_orders_) {
+    if (order.is_withdrawn && !has_table &&
+        required_ids.size() + order.ids.size() <= kMaxOrderIdCount)
+      required_ids.insert(order.ids.begin(), order.ids.end());
+    if (!is_covered_by(order, required_ids)) others.push_back(&order);
+  }
+  LiveOrder merged{
+      absorb_orders({required_ids, others, new_id_count, has_table, count_table_bytes()})};
+  merged.stored_bytes = count_packed_bytes(merged.ids);
+  std::size_t log_bytes = count_table_bytes() + merged.stored_bytes;
+  std::size_t freed_bytes = 0;
+  for (const LiveOrder& order : live_orders_)
+    (is_covered_by(order, merged.ids) ? freed_bytes : log_bytes) += order.stored_bytes;
+  if (log_bytes > kMaxLiveOrderBytes && merged.stored_bytes > freed_bytes) {
+    return make_input_error(
+        "cannot revoke {} more ids: the orders would take {} bytes on each node, and the limit is "
+        "{}",
+        new_id_count, log_bytes, kMaxLiveOrderBytes);
+  }
+  insert_live_order(merged);
   advance_token_index();
-  return listed_ids;
+  return std::move(merged.ids);
 }
 
 // Repeating all of each overlapping order keeps live orders disjoint, which bounds their size.
 NodeIdSet OrderLedger::add_overlapping_orders(const NodeIdSet& ids) const {
   NodeIdSet all_ids = ids;
-  for (const NodeIdSet& order : live_orders_) {
-    if (has_common_id(order, ids)) all_ids.insert(order.begin(), order.end());
+  if (!has_common_id(ids, revoked_ids_)) return all_ids;
+  for (const LiveOrder& order : live_orders_) {
+    if (has_common_id(order.ids, ids)) all_ids.insert(order.ids.begin(), order.ids.end());
   }
   return all_ids;
 }
 
-void OrderLedger::insert_live_order(const NodeIdSet& ids) {
-  std::erase_if(live_orders_, [&](const NodeIdSet& order) { return has_common_id(order, ids); });
-  live_orders_.insert(std::ranges::upper_bound(live_orders_, ids.size(), {}, std::ranges::size),
-                      ids);
-  revoked_ids_.insert(ids.begin(), ids.end());
+void OrderLedger::insert_live_order(const LiveOrder& order) {
+  if (has_common_id(order.ids, revoked_ids_))
+    std::erase_if(live_orders_,
+                  [&](const LiveOrder& live) { return is_covered_by(live, order.ids); });
+  live_orders_.insert(std::ranges::upper_bound(live_orders_, order.ids.size(), {}, get_id_count),
+                      order);
+  revoked_ids_.insert(order.ids.begin(), order.ids.end());
 }
 
 Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, const NodeIdSet& ids,
@@ -104,7 +170,7 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, co
   OrderLedger next = *this;
   NodeIdSet listed_ids;
   if (!ids.empty()) {
-    FIELDMESH_TRY_ASSIGN(listed_ids, next.record_revocation(ids));
+    FIELDMESH_TRY_ASSIGN(listed_ids, next.record_ids(ids, /*has_table=*/true));
   }
   listed_ids.insert(assignments_.order_ids.begin(), assignments_.order_ids.end());
   FIELDMESH_TRY(check_order_size(table, listed_ids));
@@ -138,9 +204,12 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, co
 Result<> OrderLedger::withdraw_revocation(NodeId id) {
   if (revoked_ids_.erase(id) == 0) return make_input_error("id {} is not revoked", id);
   assignments_.order_ids.erase(id);
-  for (NodeIdSet& order : live_orders_) order.erase(id);
-  std::erase_if(live_orders_, std::ranges::empty);
-  std::ranges::stable_sort(live_orders_, {}, std::ranges::size);
+  for (LiveOrder& order : live_orders_) {
+    if (order.ids.erase(id) != 0)
+      order.is_withdrawn = order.ids.size() > OrderLayout::kMaxSingleChunkIdCount;
+  }
+  std::erase_if(live_orders_, [](const LiveOrder& order) { return order.ids.empty(); });
+  std::ranges::stable_sort(live_orders_, {}, get_id_count);
   return {};
 }
 
@@ -162,8 +231,14 @@ Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
 }
 
 Result<> OrderLedger::record_cumulative_order() {
+  if (revoked_ids_.size() > kMaxOrderIdCount) {
+    return make_input_error(
+        "{} ids are revoked, and one order holds {}; submit the orders that `fieldmesh orders` "
+        "prints for an up-to-date node",
+        revoked_ids_.size(), kMaxOrderIdCount);
+  }
   FIELDMESH_TRY(check_order_size(assignments_.table, revoked_ids_));
-  if (!revoked_ids_.empty()) live_orders_ = {revoked_ids_};
+  if (!revoked_ids_.empty()) live_orders_ = {{revoked_ids_, count_packed_bytes(revoked_ids_)}};
   if (assignments_.version != 0) assignments_.order_ids = revoked_ids_;
   return {};
 }
@@ -183,15 +258,15 @@ void OrderLedger::record_restore() {
 }
 
 void OrderLedger::merge_order(const OrderHead& head, ByteView order) {
-  NodeIdSet ids;
-  for (std::size_t index = 0; index < head.id_count; ++index) {
-    ids.insert(read_revoked_id(order, head.get_layout(), index));
-  }
-  merge_revocation(ids);
+  const StoredOrder stored(head, order);
+  const std::vector<NodeId> id_list = list_order_ids(stored);
+  NodeIdSet ids(id_list.begin(), id_list.end());
+  // count_table_bytes() covers an order with a table.
+  merge_live_order(
+      ids, head.table_id.version == 0 ? stored.count_stored_bytes() : count_packed_bytes(ids));
   rotation_count_ = std::max(rotation_count_, head.rotation_count);
   if (head.token) token_index_ = std::max(token_index_, head.token->index);
   if (head.table_id.version == 0 || head.table_id.version < assignments_.version) return;
-  const StoredOrder stored(head, order);
   assignments_ = {
       .table = read_assignments(stored),
       .version = head.table_id.version,
@@ -205,24 +280,23 @@ void OrderLedger::drop_diverged_table(AssignmentTableId table_in_force) {
 }
 
 void OrderLedger::merge_revocation(const NodeIdSet& ids) {
-  if (!ids.empty()) insert_live_order(add_overlapping_orders(ids));
+  merge_live_order(ids, count_unpacked_bytes(ids.size()));
+}
+
+void OrderLedger::merge_live_order(const NodeIdSet& ids, std::size_t stored_bytes) {
+  if (ids.empty()) return;
+  LiveOrder merged{add_overlapping_orders(ids), stored_bytes};
+  if (merged.ids.size() != ids.size()) {
+    // A node keeps each of the orders that overlap, unless one of them lists all of their ids.
+    for (const LiveOrder& order : live_orders_) {
+      if (!is_covered_by(order, merged.ids) || std::ranges::includes(ids, order.ids)) continue;
+      if (order.ids.size() == merged.ids.size()) return;
+      merged.stored_bytes += order.stored_bytes;
+    }
+  }
+  insert_live_order(merged);
 }
 
 void OrderLedger::skip_table_versions() { assignments_.skipped_version_count = kRestoreSkipCount; }
-
-/// Returns how many of the smallest live orders an order of `new_id_count` ids should absorb.
-std::size_t OrderLedger::count_orders_to_merge(std::size_t new_id_count) const {
-  if (live_orders_.size() >= kMaxLiveOrderCount) return kOverflowMergeCount;
-
-  std::size_t order_count = 0;
-  std::size_t id_count = new_id_count;
-  for (const NodeIdSet& order : live_orders_) {
-    if (id_count + order.size() > OrderLayout::kMaxSingleChunkIdCount) break;
-    id_count += order.size();
-    ++order_count;
-  }
-  // Merging is deferred while the head has room for another order of the same size.
-  return id_count + new_id_count > OrderLayout::kMaxSingleChunkIdCount ? order_count : 0;
-}
 
 }  // namespace fieldmesh

@@ -2,7 +2,8 @@
 //
 // A node drops an order when a single newer order lists all of its ids. The authority therefore
 // compacts every log by repeating the ids of earlier orders in a new one. Small orders spread
-// fastest, so it does that rarely, and within one chunk whenever it can.
+// fastest, so it does that rarely, and within one chunk whenever it can. An order that has several
+// chunks anyway absorbs others of its size, so that a node that is far behind fetches few orders.
 #pragma once
 
 #include <optional>
@@ -11,6 +12,7 @@
 
 #include "authority/assignment_history.h"
 #include "core/base/types.h"
+#include "core/epoch/order.h"
 #include "host/result.h"
 
 namespace fieldmesh {
@@ -31,15 +33,27 @@ struct AssignmentRecord {
   AssignmentHistory history;
 };
 
+/// A revocation that no later order covers.
+struct LiveOrder {
+  NodeIdSet ids;
+  /// What it takes of a node's kMaxStoredOrderBytes.
+  std::size_t stored_bytes = 0;
+  /// It was withdrawn, so nodes hold the orders that it absorbed until a later one repeats it.
+  bool is_withdrawn = false;
+};
+
 class OrderLedger {
  public:
   /// Well below a node's capacity, because a node that never receives a compacting order keeps
   /// the orders that it covers.
   static constexpr std::size_t kMaxLiveOrderCount = 320;
+  static constexpr std::size_t kMaxLiveOrderBytes = 80'000;
 
   OrderLedger() = default;
-  OrderLedger(std::uint32_t rotation_count, std::vector<NodeIdSet> live_orders,
-              std::uint16_t token_index = 0, AssignmentRecord assignments = {});
+  /// An order without an entry in `stored_bytes` is not packed, and one with 0 is withdrawn.
+  OrderLedger(std::uint32_t rotation_count, const std::vector<NodeIdSet>& live_orders,
+              std::uint16_t token_index = 0, AssignmentRecord assignments = {},
+              const std::vector<std::size_t>& stored_bytes = {});
 
   std::uint32_t get_rotation_count() const { return rotation_count_; }
   /// The highest index of the token chain that may have been revealed.
@@ -50,8 +64,11 @@ class OrderLedger {
   const AssignmentRecord& get_assignments() const { return assignments_; }
   /// The epoch of a node that has received every order.
   Epoch get_epoch() const;
-  /// The ids of each revocation that no later order covers. The sets are disjoint.
-  const std::vector<NodeIdSet>& get_live_orders() const { return live_orders_; }
+  /// Their id sets are disjoint.
+  const std::vector<LiveOrder>& get_live_orders() const { return live_orders_; }
+  /// Returns a lower bound on the further ids that can be revoked. An id from kIndexedIdLimit on
+  /// counts twice.
+  std::size_t count_remaining_ids() const;
 
   /// Returns the ids that the order must list: `ids`, and those of the orders that it replaces.
   /// Changes nothing on an error, or if all of `ids` are already revoked.
@@ -85,13 +102,16 @@ class OrderLedger {
   void advance_token_index();
   /// Returns `ids` and the ids of each live order that lists one of them.
   NodeIdSet add_overlapping_orders(const NodeIdSet& ids) const;
-  /// Replaces the live orders that overlap `ids`, which includes all of their ids.
-  void insert_live_order(const NodeIdSet& ids);
-  std::size_t count_orders_to_merge(std::size_t new_id_count) const;
+  /// Replaces the live orders that overlap `order`, which includes all of their ids.
+  void insert_live_order(const LiveOrder& order);
+  void merge_live_order(const NodeIdSet& ids, std::size_t stored_bytes);
+  /// An order with a table is not packed, so it absorbs few others.
+  Result<NodeIdSet> record_ids(const NodeIdSet& ids, bool has_table);
+  std::size_t count_table_bytes() const;
 
   std::uint32_t rotation_count_ = 0;
   std::uint16_t token_index_ = 0;
-  std::vector<NodeIdSet> live_orders_;  // Smallest first.
+  std::vector<LiveOrder> live_orders_;  // Smallest first.
   NodeIdSet revoked_ids_;
   AssignmentRecord assignments_;
 };

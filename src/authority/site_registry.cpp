@@ -19,7 +19,7 @@ bool is_move(const Site& site, const RosterEntry& entry) {
 
 void record_revoked_count(const NodeIdSet& revoked_ids, Site& site) {
   if (site.role == Role::kPump)
-    site.revoked_count_at_issue = static_cast<std::uint16_t>(revoked_ids.size());
+    site.revoked_count_at_issue = to_revoked_count_at_issue(revoked_ids.size());
 }
 
 }  // namespace

@@ -44,6 +44,7 @@ void print_state(Output& output, std::string_view heading, const AuthorityState&
       {{"root_key", root_key},
        {"site_count", state.sites.size()},
        {"revoked_ids", ledger.get_revoked_ids()},
+       {"remaining_id_count", ledger.count_remaining_ids()},
        {"assignments", encode_assignments(ledger.get_assignments().table)},
        {"rotation_count", ledger.get_rotation_count()},
        {"epoch", ledger.get_epoch()},
@@ -52,12 +53,13 @@ void print_state(Output& output, std::string_view heading, const AuthorityState&
                   "  root key:       {}\n"
                   "  sites:          {}\n"
                   "  revoked ids:    {}\n"
+                  "  room left:      {} ids\n"
                   "  rotation count: {}\n"
                   "  epoch:          {}\n"
                   "  last changed:   {}",
                   heading, root_key, state.sites.size(), ledger.get_revoked_ids().size(),
-                  ledger.get_rotation_count(), to_underlying(ledger.get_epoch()),
-                  changed_at.value_or("unknown")) +
+                  ledger.count_remaining_ids(), ledger.get_rotation_count(),
+                  to_underlying(ledger.get_epoch()), changed_at.value_or("unknown")) +
           moves);
 }
 
@@ -65,6 +67,14 @@ void warn_if_restored(const AuthorityState& state) {
   if (const Result<> checked = check_state_current(state); !checked) {
     std::cerr << "Note: " << checked.error().message << ".\n";
   }
+}
+
+void warn_if_nearly_full(const OrderLedger& ledger) {
+  if (5 * ledger.count_remaining_ids() > kMaxRevokedCount) return;
+  std::cerr << fmt::format(
+      "WARNING: at least 80% of the room for revoked ids is used, and {} ids remain. After that, "
+      "only a new authority and new identities can exclude a stolen device.\n",
+      ledger.count_remaining_ids());
 }
 
 Result<> run_init(const AuthorityOptions& options, Output& output) {
@@ -84,6 +94,7 @@ Result<> run_authority_status(const AuthorityOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.open_store());
   print_state(output, fmt::format("Authority in {}", options.directory), store.get_state());
   warn_if_restored(store.get_state());
+  warn_if_nearly_full(store.get_state().ledger);
   return {};
 }
 
@@ -241,7 +252,7 @@ Result<NodeId> withdraw_replacement(AuthorityState& state, SiteRegistry& registr
   for (Site& site : sites) {
     if (const auto ids = state.revoked_ids_at_issue.find(old_id);
         site.id == old_id && ids != state.revoked_ids_at_issue.end())
-      site.revoked_count_at_issue = static_cast<std::uint16_t>(ids->second.size());
+      site.revoked_count_at_issue = to_revoked_count_at_issue(ids->second.size());
     // The only identity of such a controller names the pump that becomes a spare.
     const auto issued = state.issued_pump_ids.find(site.id);
     if (state.successor_controller_ids.contains(site.id) && site.pump_id == old_id &&

@@ -6,6 +6,7 @@
 #include "core/wire/codec.h"
 #include "host/credential.h"
 #include "host/identity_file.h"
+#include "host/order_ids.h"
 
 namespace fieldmesh {
 namespace {
@@ -62,8 +63,7 @@ Result<> describe_order(ByteView order, const TrustAnchor& anchor, Json& json) {
     json["assignments"] = encode_assignments(read_assignments(StoredOrder(*head, order)));
   }
   json["revoked_ids"] = Json::array();
-  for (std::size_t index = 0; index < head->id_count; ++index) {
-    const NodeId id = read_revoked_id(order, head->get_layout(), index);
+  for (const NodeId id : list_order_ids({*head, order})) {
     json["revoked_ids"].push_back(id);
     const Site* const site = anchor.registry.find_site(id);
     if (site != nullptr && !site->name.empty()) json["revoked_sites"].push_back(site->name);

@@ -32,10 +32,13 @@ inline constexpr std::size_t kReceiptBytes = 13;
 // ---- Network size ----
 
 inline constexpr std::size_t kMaxPumpCount = 32;
-inline constexpr std::size_t kMaxRevokedCount = 8192;
+inline constexpr std::size_t kMaxRevokedCount = 65'536;
+/// Revoked ids below this are in a bitmap in RAM: 250,000 devices and their replacements.
+inline constexpr std::uint32_t kIndexedIdLimit = 319'488;
 
 // ---- Orders ----
 
+inline constexpr std::size_t kMaxOrderIdCount = 8192;
 /// An order spans frames in chunks of at most this size.
 inline constexpr std::size_t kMaxOrderChunkBytes = 214;
 /// The first chunk is smaller, so that it fits in one frame beside a key wrap.
@@ -45,8 +48,8 @@ inline constexpr std::size_t kMaxOrderHeadBytes = 172;
 
 /// Orders that a node keeps as proofs of its state. Each takes 4 bytes of RAM.
 inline constexpr std::size_t kMaxStoredOrderCount = 512;
-/// Flash for those orders: enough for kMaxRevokedCount ids, however they are split among them.
-inline constexpr std::size_t kMaxStoredOrderBytes = 80'000;
+/// Flash for those orders: enough for kMaxRevokedCount packed ids below kIndexedIdLimit.
+inline constexpr std::size_t kMaxStoredOrderBytes = 84'000;
 
 // ---- Transport ----
 

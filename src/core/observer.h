@@ -14,6 +14,10 @@ class Observer {
   virtual void on_epoch_retired(Epoch /*epoch*/) {}
   /// The node durably learned that `id` is revoked.
   virtual void on_revocation(NodeId /*id*/) {}
+  /// These two report work on revoked ids in RAM, which a simulator cannot infer from the Platform:
+  /// summarizing the ids of the stored orders, and enumerating ids for a digest.
+  virtual void on_ids_loaded(std::size_t /*id_count*/) {}
+  virtual void on_ids_scanned(std::size_t /*id_count*/) {}
   /// The controller gained or lost the route to its pump.
   virtual void on_route_changed(bool /*is_reachable*/) {}
   /// The durable inbox has new messages.

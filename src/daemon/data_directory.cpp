@@ -14,9 +14,9 @@ namespace {
 namespace fs = std::filesystem;
 using client::Json;
 
-/// The version covers the whole directory. It rises with that of the flash pages, so that an older
-/// daemon refuses to start instead of running without the records that it cannot read.
-constexpr DocumentFormat kManifestFormat{"fieldmesh-node", 4};
+/// The version covers the whole directory. It rises with that of the flash pages or orders, so that
+/// an older daemon refuses to start instead of running without the records that it cannot read.
+constexpr DocumentFormat kManifestFormat{"fieldmesh-node", 5};
 constexpr std::size_t kMaxBootCount = 256;
 constexpr std::size_t kMaxManifestBytes = 768 + 88 * kMaxBootCount;
 constexpr auto kSaveRetryInterval = 1s;

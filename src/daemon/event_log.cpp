@@ -14,16 +14,20 @@ void EventLog::append_event(client::EventDetail detail, client::Timestamp time) 
 }
 
 void EventLog::compact_event(Event event) {
-  const auto previous = std::find_if(compacted_.begin(), compacted_.end(), [&](const Event& other) {
-    return other.detail.index() == event.detail.index();
-  });
-  if (previous != compacted_.end()) {
+  const auto previous = std::find_if(
+      compacted_.rbegin(), compacted_.rend(),
+      [&](const Event& other) { return other.detail.index() == event.detail.index(); });
+  if (previous != compacted_.rend()) {
     if (auto* revocation = std::get_if<RevocationEvent>(&event.detail)) {
       const auto& earlier_ids = std::get<RevocationEvent>(previous->detail).revoked;
+      if (earlier_ids.size() + revocation->revoked.size() > client::kMaxRevokedIdsPerLine) {
+        compacted_.push_back(std::move(event));
+        return;
+      }
       revocation->revoked.insert(revocation->revoked.begin(), earlier_ids.begin(),
                                  earlier_ids.end());
     }
-    compacted_.erase(previous);
+    compacted_.erase(std::prev(previous.base()));
   }
   compacted_.push_back(std::move(event));
 }

@@ -28,6 +28,7 @@ void EventRecorder::on_epoch_retired(Epoch epoch) {
 void EventRecorder::on_revocation(NodeId id) {
   // A node that has fetched a corrupt order again reports its ids a second time.
   if (!reported_ids_.insert(id).second) return;
+  if (revoked_ids_.size() == client::kMaxRevokedIdsPerLine) flush_revocations();
   if (revoked_ids_.empty()) revoked_at_ = get_timestamp();
   revoked_ids_.push_back(id);
   has_changes_ = true;

@@ -45,14 +45,24 @@ client::Status get_status(NodeHost& host, const Request& request) {
   return status;
 }
 
-// Enumerating the RevocationLog instead would search every stored order for each id.
+/// The event log has the ids oldest first, so later ones leave the earlier pages unchanged.
+void add_revoked_page(NodeHost& host, std::size_t offset, Json& result) {
+  const std::vector<NodeId> ids = host.get_event_log().list_revoked_ids();
+  const std::span rest = std::span(ids).subspan(std::min(offset, ids.size()));
+  const std::span page = rest.first(std::min(rest.size(), client::kMaxRevokedIdsPerLine));
+  result["revoked"] = std::vector(page.begin(), page.end());
+  if (page.size() < rest.size()) result["next_revoked_offset"] = offset + page.size();
+}
+
 Json list_revocations(NodeHost& host, Request& request) {
   const auto first_id = request.take_optional<NodeId>("first");
+  const auto revoked_offset = request.take_optional<std::uint64_t>("revoked_offset");
   request.reject_unknown_fields();
 
   const RevocationState state = host.get_node().get_status().mesh.state;
   Json result{{"epoch", state.epoch}, {"state_digest", encode_hex(state.digest)}, {"next", Json()}};
-  if (!first_id) result["revoked"] = host.get_event_log().list_revoked_ids();
+  if (!first_id || revoked_offset) add_revoked_page(host, revoked_offset.value_or(0), result);
+  if (revoked_offset) return result;
   const auto order = host.get_node().find_assignment_order();
   AssignmentMap table = order ? read_assignments(*order) : AssignmentMap{};
   table.erase(table.begin(), table.lower_bound(first_id.value_or(kNoNode)));

@@ -2,6 +2,7 @@
 
 #include "crypto/host_crypto.h"
 #include "host/assignment_ancestry.h"
+#include "host/order_ids.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -11,10 +12,7 @@ constexpr std::string_view kOutdatedAuthorityAdvice =
     "order again";
 
 bool has_new_revocation(const RevocationLog& log, const StoredOrder& order) {
-  for (std::size_t index = 0; index < order.get_id_count(); ++index) {
-    if (!log.is_revoked(decode_id(order.read_id(index)))) return true;
-  }
-  return false;
+  return !std::ranges::all_of(list_order_ids(order), [&](NodeId id) { return log.is_revoked(id); });
 }
 
 /// Whether `current_table` has every move of `order`, and none that `order` may have ended. An

@@ -6,6 +6,7 @@
 
 #include "core/storage/page_map.h"
 #include "core/wire/codec.h"
+#include "host/order_ids.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -18,11 +19,7 @@ std::vector<NodeId> read_order_ids(const RevocationLog& log, std::size_t order_i
   for (std::size_t index = 0; const auto chunk = log.read_chunk(order_index, index); ++index) {
     order.insert(order.end(), chunk->begin(), chunk->end());
   }
-  const OrderHead head = parse_order(order).value();
-  std::vector<NodeId> ids(head.id_count);
-  for (std::size_t index = 0; index < ids.size(); ++index)
-    ids[index] = read_revoked_id(order, head.get_layout(), index);
-  return ids;
+  return list_order_ids({parse_order(order).value(), order});
 }
 
 }  // namespace

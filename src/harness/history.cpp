@@ -68,11 +68,14 @@ void History::record_settlement(ScenarioTime time, NodeIndex node, NodeId destin
 }
 
 void History::record_submit(ScenarioTime time, NodeIndex node, std::span<const NodeId> revoked) {
-  const std::uint32_t list_index = id_lists_.intern_value({revoked.begin(), revoked.end()});
+  std::vector<NodeId> ids(revoked.begin(), revoked.end());
+  std::erase_if(ids, [this](NodeId id) { return past_.contains_id(id); });
+  const std::uint32_t list_index = id_lists_.intern_value(ids);
   append_event({.time = time, .type = EventType::kSubmit, .node = node, .value = list_index});
 }
 
 void History::record_revocation(ScenarioTime time, NodeIndex node, NodeId revoked) {
+  if (past_.contains_id(revoked)) return;
   if (open_revocation_.empty() || events_.back().node != node || events_.back().time != time) {
     append_event({.time = time, .type = EventType::kRevocation, .node = node});
   }

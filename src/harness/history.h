@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "harness/intern_table.h"
+#include "harness/past_revocations.h"
 #include "harness/workload.h"
 
 namespace fieldmesh::harness {
@@ -48,7 +49,8 @@ struct HistoryEvent {
 /// Not thread-safe.
 class History {
  public:
-  explicit History(const Field& field) : field_(field) {}
+  /// No event lists the ids of `past`.
+  History(const Field& field, const PastRevocations& past) : field_(field), past_(past) {}
 
   /// `time` must not be later than the message's delivery: in real time, pass that of the request.
   void record_send(ScenarioTime time, const Offer& offer, MessageId id);
@@ -97,6 +99,7 @@ class History {
   void close_revocation();
 
   const Field& field_;
+  const PastRevocations& past_;
   std::vector<HistoryEvent> events_;
   std::size_t sorted_count_ = 0;
   InternTable<std::vector<NodeId>> id_lists_;

@@ -15,6 +15,7 @@ enum class RandomStream : std::uint64_t {
   kScenario,
   kHardware,
   kAdversary,
+  kPastRevocations,
 };
 
 inline radio::Random create_random(std::uint64_t seed, RandomStream stream) {

@@ -150,6 +150,15 @@ void read_radio(const TomlValue& table, Scenario& scenario) {
   }
 }
 
+HistorySettings read_history(const TomlValue& table) {
+  table.check_keys({"revoked_count", "order_count"});
+  const auto revoked_count = table.get_member("revoked_count").read_integer(0, kMaxRevokedCount);
+  const auto min_order_count = (revoked_count + kMaxOrderIdCount - 1) / kMaxOrderIdCount;
+  const auto value = table.find_member("order_count");
+  return {revoked_count,
+          value ? value->read_integer(min_order_count, revoked_count) : min_order_count};
+}
+
 TrafficSettings read_traffic(const TomlValue& table) {
   table.check_keys({"reading_interval_s", "reading_bytes", "synchronized", "commands_per_s",
                     "command_zipf_exponent"});
@@ -290,8 +299,8 @@ ScenarioEvent read_event(const TomlValue& table, const Scenario& scenario) {
 }
 
 Scenario read_scenario(const TomlValue& root, const std::filesystem::path& path) {
-  root.check_keys(
-      {"seed", "warmup_s", "duration_s", "drain_s", "field", "radio", "traffic", "event"});
+  root.check_keys({"seed", "warmup_s", "duration_s", "drain_s", "field", "radio", "traffic",
+                   "history", "event"});
   Scenario scenario;
   scenario.name = path.stem();
   if (const auto value = root.find_member("seed")) scenario.seed = value->read_integer(0, kMaxSeed);
@@ -300,6 +309,7 @@ Scenario read_scenario(const TomlValue& root, const std::filesystem::path& path)
   if (const auto value = root.find_member("drain_s")) scenario.drain = read_duration(*value);
   if (const auto table = root.find_member("radio")) read_radio(*table, scenario);
   if (const auto table = root.find_member("traffic")) scenario.traffic = read_traffic(*table);
+  if (const auto table = root.find_member("history")) scenario.history = read_history(*table);
   if (const auto events = root.find_member("event")) {
     const std::string shape = fmt::format("at most {} [[event]] tables", kMaxEventCount);
     for (const TomlValue& table : events->read_tuple(0, kMaxEventCount, shape)) {

@@ -168,6 +168,12 @@ struct TrafficSettings {
   }
 };
 
+/// The revocations before the run, all of devices outside the field.
+struct HistorySettings {
+  std::size_t revoked_count = 0;
+  std::size_t order_count = 0;
+};
+
 struct Scenario {
   std::string name;
   std::uint64_t seed = 1;
@@ -181,6 +187,7 @@ struct Scenario {
   double range_m = 268;
   double loss = 0.05;
   TrafficSettings traffic;
+  HistorySettings history;
   /// In order of time, then of the file.
   std::vector<ScenarioEvent> events;
 

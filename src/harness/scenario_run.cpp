@@ -33,6 +33,9 @@ Result<std::unique_ptr<ScenarioRun>> ScenarioRun::create(Scenario scenario) {
   FIELDMESH_TRY(check_message_count(scenario));
   FIELDMESH_TRY_ASSIGN(std::vector<FieldNode> nodes, generate_layout(scenario));
   std::unique_ptr<ScenarioRun> run(new ScenarioRun(std::move(scenario), std::move(nodes)));
+  FIELDMESH_TRY_ASSIGN(run->past_,
+                       PastRevocations::create(run->scenario_, run->field_, run->authority_));
+  run->resolver_ = std::make_unique<StepResolver>(run->field_, run->authority_);
   FIELDMESH_TRY(run->check_events());
   return run;
 }
@@ -41,9 +44,8 @@ ScenarioRun::ScenarioRun(Scenario scenario, std::vector<FieldNode> nodes)
     : scenario_(std::move(scenario)),
       field_(std::move(nodes), scenario_.range_m, scenario_.signal_seed.value_or(scenario_.seed)),
       workload_(scenario_, field_),
-      history_(field_),
-      authority_(create_authority(scenario_.seed)),
-      resolver_(std::make_unique<StepResolver>(field_, authority_)) {}
+      history_(field_, past_),
+      authority_(create_authority(scenario_.seed)) {}
 
 ScenarioRun::~ScenarioRun() = default;
 
@@ -86,6 +88,10 @@ const Step& ScenarioRun::take_step(ScenarioTime now, const TransmitTimeProbe& pr
   }
   Step step = std::move(resolved_steps_.front());
   resolved_steps_.pop_front();
+  if (step.has_order()) {
+    std::erase_if(step.order.ids, [this](NodeId id) { return past_.contains_id(id); });
+    step.order.rotation_count += past_.get_id_count();
+  }
   step.scheduled_time = std::exchange(step.time, now);
   return add_step(std::move(step));
 }

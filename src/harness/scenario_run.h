@@ -32,6 +32,7 @@ class ScenarioRun {
 
   const Scenario& get_scenario() const { return scenario_; }
   const Field& get_field() const { return field_; }
+  const PastRevocations& get_past_revocations() const { return past_; }
   const std::vector<Move>& get_moves() const { return moves_; }
   Workload& get_workload() { return workload_; }
   History& get_history() { return history_; }
@@ -66,6 +67,7 @@ class ScenarioRun {
   Scenario scenario_;
   Field field_;
   Workload workload_;
+  PastRevocations past_;
   History history_;
   Authority authority_;
   std::unique_ptr<StepResolver> resolver_;

@@ -87,4 +87,9 @@ bool is_site_name(std::string_view text);
 /// retired site counts only if no other has that name.
 [[nodiscard]] Result<NodeId> resolve_device(std::string_view text, const std::vector<Site>& sites);
 
+/// Site::revoked_count_at_issue is a lower bound, so it may saturate.
+inline std::uint16_t to_revoked_count_at_issue(std::size_t revoked_count) {
+  return static_cast<std::uint16_t>(std::min<std::size_t>(revoked_count, UINT16_MAX));
+}
+
 }  // namespace fieldmesh

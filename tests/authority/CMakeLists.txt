@@ -1,1 +1,1 @@
-fieldmesh_add_test(authority LINK fieldmesh::authority)
+fieldmesh_add_test(authority LINK fieldmesh::authority fieldmesh::flash)

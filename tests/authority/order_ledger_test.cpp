@@ -32,9 +32,9 @@ TEST_P(CompactionTest, BoundsTheLogOfANodeThatDropsCoveredOrders) {
   OrderLedger ledger;
   std::vector<NodeIdSet> log;
   std::size_t log_bytes = 0;
-  for (std::size_t count = 0; count < kMaxRevokedCount; count = ledger.get_revoked_ids().size()) {
+  for (std::size_t count = 0; count < kMaxOrderIdCount; count = ledger.get_revoked_ids().size()) {
     const std::size_t overlap_count = std::min(pattern.overlap_count, count);
-    const std::size_t new_count = std::min(batch_size(random), kMaxRevokedCount - count);
+    const std::size_t new_count = std::min(batch_size(random), kMaxOrderIdCount - count);
     const NodeIdSet ids = make_id_range(count + 1 - overlap_count, overlap_count + new_count);
     const NodeIdSet order = ledger.record_revocation(ids).value();
     ASSERT_TRUE(std::ranges::includes(order, ids));
@@ -75,15 +75,35 @@ TEST(OrderLedgerTest, RepeatsTheEarlierOrderForAnAlreadyRevokedId) {
   EXPECT_EQ(ledger.get_epoch(), Epoch{4});
 }
 
+TEST(OrderLedgerTest, MergesEightLargeOrdersAndRepeatsTheMergeAfterItsWithdrawal) {
+  OrderLedger ledger;
+  for (std::size_t index = 0; index < 8; ++index) {
+    EXPECT_EQ(ledger.record_revocation(make_id_range(1 + 50 * index, 50)).value().size(),
+              index == 7 ? 400U : 50U);
+  }
+  for (const NodeId id : make_id_range(351, 50)) ASSERT_TRUE(ledger.withdraw_revocation(id));
+  EXPECT_EQ(ledger.record_revocation({NodeId{351}}).value(), make_id_range(1, 351));
+  EXPECT_EQ(ledger.record_revocation({NodeId{352}}).value().size(), 1U);
+}
+
 TEST(OrderLedgerTest, RefusesToExceedALimitAndChangesNothing) {
-  OrderLedger ledger(kMaxRotationCount, {make_id_range(1, kMaxRevokedCount - 1)});
-  EXPECT_FALSE(ledger.record_revocation(make_id_range(20'000, 2)));
+  constexpr std::uint32_t kMaxCount = kMaxEpoch - kMaxRevokedCount;
+  OrderLedger ledger(kMaxCount, {});
+  EXPECT_FALSE(ledger.record_revocation(make_id_range(1, kMaxOrderIdCount + 1)));
+  for (std::size_t first_id = 0; first_id < kMaxRevokedCount; first_id += kMaxOrderIdCount) {
+    NodeIdSet ids = make_id_range(first_id, kMaxOrderIdCount);
+    ids.erase(kNoNode);
+    ASSERT_TRUE(ledger.record_revocation(ids));
+  }
+  EXPECT_EQ(ledger.count_remaining_ids(), 1U);
+  EXPECT_FALSE(ledger.record_cumulative_order());
+  EXPECT_FALSE(ledger.record_revocation(make_id_range(200'000, 2)));
   EXPECT_FALSE(ledger.record_revocation({}));
   EXPECT_FALSE(ledger.record_revocation({kNoNode}));
   EXPECT_FALSE(ledger.record_revocation({NodeId{kMaxNodeId + 1}}));
-  EXPECT_FALSE(ledger.record_rotation(kMaxRotationCount + 1));
+  EXPECT_FALSE(ledger.record_rotation(kMaxCount + 1));
   EXPECT_FALSE(ledger.record_rotation(1));
-  EXPECT_TRUE(ledger.record_revocation(make_id_range(20'000, 1)));
+  EXPECT_TRUE(ledger.record_revocation(make_id_range(200'000, 1)));
   EXPECT_EQ(ledger.get_epoch(), Epoch{kMaxEpoch});
 }
 

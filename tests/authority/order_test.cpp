@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "authority/authority.h"
+#include "host/order_ids.h"
 
 namespace fieldmesh {
 namespace {
@@ -62,7 +63,7 @@ TEST_F(OrderTest, OrdersPastTheEndOfTheChainAreValidWithoutAToken) {
 
 TEST_F(OrderTest, VerifiesAndLocatesIdsAtEveryChunkBoundary) {
   const std::pair<std::uint32_t, std::size_t> cases[] = {
-      {0, 1}, {1, 1}, {24, 1}, {30, 1}, {31, 2}, {90, 2}, {91, 3}, {1000, 16}, {8192, 125}};
+      {0, 1}, {1, 1}, {24, 1}, {30, 1}, {31, 2}, {279, 2}, {280, 3}, {1000, 5}, {8192, 34}};
   for (const auto& [id_count, chunk_count] : cases) {
     const SignedOrder order = sign_order(id_count);
     const OrderHead head = verify_order(crypto, authority.get_root_key(), order.bytes).value();
@@ -70,9 +71,7 @@ TEST_F(OrderTest, VerifiesAndLocatesIdsAtEveryChunkBoundary) {
     EXPECT_LE(head.bytes.size(), kMaxOrderHeadBytes);
     EXPECT_EQ(parse_order_head(head.bytes).value().id, head.id);
     ASSERT_EQ(head.id_count, id_count);
-    for (std::size_t index = 0; index < id_count; ++index) {
-      ASSERT_EQ(read_revoked_id(order.bytes, head.get_layout(), index), order.ids[index]);
-    }
+    EXPECT_EQ(list_order_ids({head, order.bytes}), order.ids);
   }
 }
 
@@ -94,8 +93,8 @@ TEST_F(OrderTest, RejectsAnOrderOfAnotherNetwork) {
 }
 
 TEST_F(OrderTest, ChunkVerifierResumesAfterAnUnexpectedChunk) {
-  const ByteVector order = sign_order(200).bytes;
-  const OrderLayout layout(200);
+  const ByteVector order = sign_order(800).bytes;
+  const OrderLayout layout = parse_order(order).value().get_layout();
   ChunkVerifier verifier(parse_order(order).value());
   EXPECT_FALSE(verifier.verify_chunk(crypto, layout.get_chunk(order, 2)));
   for (std::size_t index = 1; index < layout.get_chunk_count(); ++index) {

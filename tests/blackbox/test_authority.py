@@ -187,11 +187,19 @@ def test_decimal_number_outside_a_column_of_ids_is_a_site_name(run_json: RunJson
     assert "site name" in run_json("revoke", "3.0", "--dry-run", expected_status=2)["error"]
 
 
-def test_revoke_refuses_to_exceed_8192_ids(run_json: RunJson) -> None:
-    Path("ids.txt").write_text("\n".join(map(str, range(100, 100 + 8192))))
-    order = run_json("revoke", "--file", "ids.txt", "--allow-unknown", "--yes")["order"]
-    assert len(run_json("inspect", order)["revoked_ids"]) == 8192
-    assert "limit is 8192" in run_json("revoke", 2, "--yes", expected_status=2)["error"]
+def test_status_shows_the_room_left_and_revoke_stops_at_65536_ids(
+    run_json: RunJson, run_fieldmesh: RunFieldmesh
+) -> None:
+    revoke = ("revoke", "--file", "ids.txt", "--allow-unknown", "--yes")
+    Path("ids.txt").write_text("\n".join(map(str, range(100, 100 + 8193))))
+    assert "limit is 8192" in run_json(*revoke, expected_status=2)["error"]
+    for order_count in range(1, 9):
+        ids = list(range(100 + order_count, 100 + 32 * 8192, 32))
+        Path("ids.txt").write_text("\n".join(map(str, ids)))
+        assert run_json("inspect", run_json(*revoke)["order"])["revoked_ids"] == ids
+        assert run_json("authority", "status")["remaining_id_count"] == 8192 * (8 - order_count)
+        assert ("80%" in run_fieldmesh("authority", "status").stderr) == (order_count >= 7)
+    assert "limit is 65536" in run_json("revoke", 2, "--yes", expected_status=2)["error"]
 
 
 def test_replace_keeps_the_site_and_is_idempotent(run_json: RunJson) -> None:

@@ -20,12 +20,3 @@ def test_insider_cannot_replace_the_key_after_the_deadline(bin_directory):
         "KeyIsFinalAfterTheAdoptionDeadline",
         "the insider has replaced the key",
     )
-
-
-@mark_known_issue("a line at 250 kbit/s passes on about three order chunks per second")
-def test_line_heals_in_time_after_many_large_orders(bin_directory):
-    run_disabled_test(
-        bin_directory.parent / "test_bin/faults_test",
-        "LineHealsInTimeAfterManyLargeOrders",
-        "the last node lacks the key",
-    )

@@ -124,7 +124,7 @@ def test_released_programs_cannot_take_new_records_for_their_own(mesh):
     page_begin = image.index(payload) // 4096 * 4096
     assert image[page_begin + 2] == 4, "the format version in the page header"
     # Both releases refuse a directory whose manifest has a version above 1.
-    assert json.loads((directory / "node.json").read_text())["version"] == 4
+    assert json.loads((directory / "node.json").read_text())["version"] == 5
 
 
 def start_on_full_disk(mesh, log_bytes):
@@ -209,7 +209,7 @@ def test_upgrade_on_a_full_disk(mesh):
     pump = mesh.connect_client(PUMP)
     assert pump.read_inbox()[:2] == released_data.DELIVERED_READINGS
     assert pump.call_method("valve_status", controller=RELAY)["commands"]
-    assert json.loads((disk.directory / "node.json").read_text())["version"] == 4
+    assert json.loads((disk.directory / "node.json").read_text())["version"] == 5
     assert read_schema_version() < 3
 
     disk.clear_faults()

@@ -48,7 +48,7 @@ TEST_P(CatchUpHeavyTest, OneOrderOf1000Ids) {
 
 TEST_P(CatchUpHeavyTest, OrderLogCompactsUnderTraffic) {
   constexpr NodeId kThief{5};
-  constexpr std::uint32_t kOrderCount = 60;
+  constexpr std::uint32_t kOrderCount = 220;
   FaultScenario scenario(GetParam(), 3, 2);
   const NodeIds spares = scenario.add_spare_nodes(1000);
   ScenarioTime time = 1s;
@@ -89,8 +89,24 @@ TEST_P(CatchUpHeavyTest, FullOrderLogFetchesCompactingOrder) {
   mesh.expect_common_key(kOrderCount + 1);
 }
 
-// Expected to fail; tests/blackbox/test_known_issues_revocation.py runs it.
-TEST(CatchUpDeadlineTest, DISABLED_LineHealsInTimeAfterManyLargeOrders) {
+TEST_P(CatchUpHeavyTest, EmptyDisksFetchALongHistoryAndTheThiefStaysOut) {
+  constexpr NodeId kThief{7};
+  constexpr std::uint32_t kPastIdCount = 65'535;
+  FaultScenario scenario(GetParam(), 4, 3);
+  scenario.history = {kPastIdCount, 300};
+  scenario.add_revocation(5s, {kThief}, {kPump});
+  scenario.add_event(15s, Action::kRestart, {NodeId{4}, NodeId{8}, NodeId{12}}).disk =
+      DiskMode::kEmpty;
+  scenario.duration = 60s;
+  FaultMesh mesh(scenario);
+  mesh.simulation.run_until(0s);
+  mesh.expect_common_key(kPastIdCount);
+  mesh.simulation.run_until(45s);
+  mesh.expect_common_key(kPastIdCount + 1, {kThief});
+  mesh.expect_no_violation();
+}
+
+TEST(CatchUpDeadlineTest, LineHealsInTimeAfterManyLargeOrders) {
   constexpr std::uint32_t kOrderCount = 150;
   constexpr std::uint32_t kIdCount = 50;
   constexpr NodeId kLastNode{40};
@@ -105,9 +121,10 @@ TEST(CatchUpDeadlineTest, DISABLED_LineHealsInTimeAfterManyLargeOrders) {
   Authority authority(entropy);
   for (std::uint32_t index = 0; index < kOrderCount; ++index) {
     mesh.simulation.run_until(10s + index * 200ms);
-    const std::uint32_t first_id = 1000 + index * kIdCount;
-    mesh.simulation.get_node(kPump).submit_order(
-        authority.sign_revocation(make_id_range(first_id, first_id + kIdCount - 1)).value());
+    NodeIds ids;
+    for (std::uint32_t id = 1000 + 8 * index; ids.size() < kIdCount; id += 8 * kOrderCount + 1)
+      ids.push_back(NodeId{id});
+    mesh.simulation.get_node(kPump).submit_order(authority.sign_revocation(ids).value());
   }
   mesh.simulation.run_until(kHealTime + 60s);
   ASSERT_EQ(mesh.get_epoch(kPump), kOrderCount * kIdCount);

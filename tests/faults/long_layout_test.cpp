@@ -46,7 +46,11 @@ TEST_P(LongLayoutHeavyTest, OneOrderOf1000Ids) {
 TEST_P(LongLayoutHeavyTest, LargestOrder) {
   FaultScenario scenario("canal.toml");
   scenario.events.clear();
-  scenario.add_revocation(5s, scenario.add_spare_nodes(kMaxRevokedCount), {kFirstNode});
+  // An order with a table is not packed. This one lists each id twice, and fills every chunk.
+  scenario.add_revocation(5s, scenario.add_spare_nodes(OrderLayout::kMaxWordCount / 2 - 1),
+                          {kFirstNode});
+  scenario.events.back().pump_id =
+      std::ranges::find_if(scenario.field.nodes, &FieldNode::is_pump)->id;
   expect_adoption_in_time(scenario, GetParam());
 }
 

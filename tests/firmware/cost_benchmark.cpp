@@ -136,17 +136,20 @@ void measure_boot(const char* name, MeteredMesh& mesh, MeteredDevice& device) {
                    device.take_costs().longest_time / 1ms);
 }
 
+/// Previews an order for one more id, and looks up the first ids of an order.
 void measure_id_reads(const char* scan_name, const char* lookup_name, Environment& environment,
-                      MeteredDevice& device) {
+                      MeteredDevice& device, std::uint32_t first_id, std::uint32_t id_step) {
   CostMeter& meter = device.get_meter();
   const RevocationLog& log = *device.get_node().find_revocation_log();
-  const auto order = environment.authority.sign_revocation(kFirstAbsentId - 1, 1);
+  const auto order = environment.authority.sign_revocation(first_id - 1, 1);
   const OrderHead head = *parse_order(order);
   report_cost(scan_name, meter.measure_cost({}, [&] { log.preview_state(head); }));
+  if (lookup_name == nullptr) return;
   constexpr std::uint32_t kLookupCount = 50;
   const Cost lookups = meter.measure_cost({}, [&] {
     for (std::uint32_t index = 0; index < kLookupCount; ++index) {
-      require_condition(log.is_revoked(NodeId{kFirstAbsentId + 19 * index}), "the id is revoked");
+      require_condition(log.is_revoked(NodeId{first_id + 19 * index * id_step}),
+                        "the id is revoked");
     }
   });
   report_cost(lookup_name, lookups, kLookupCount);
@@ -208,22 +211,43 @@ void measure_used_flash(Environment& environment) {
   fill_logs(mesh, pump, controller);
   measure_boot("boot_full_used_flash", mesh, controller);
 
-  constexpr std::uint32_t kOrderCount = 8;
-  constexpr std::uint32_t kIdsPerOrder = 1000;
+  // The orders interleave, and no authority compacts them.
+  constexpr std::uint32_t kOrderCount = 120;
+  constexpr std::uint32_t kIdsPerOrder = 209;
+  constexpr std::uint32_t kIdStep = 4 * kOrderCount;
+  const auto submit_order = [&](std::uint32_t first_id, std::uint32_t id_count,
+                                std::uint32_t id_step) {
+    const auto order = environment.authority.sign_revocation(first_id, id_count, id_step);
+    controller.take_costs();
+    controller.submit_order(order);
+    const Cost cost = controller.take_costs().sum_costs();
+    mesh.run_for(5s);
+    return cost;
+  };
   for (std::uint32_t index = 0; index < kOrderCount; ++index) {
-    controller.submit_order(
-        environment.authority.sign_revocation(kFirstAbsentId + index * kIdsPerOrder, kIdsPerOrder));
-    mesh.run_for(10s);
-    if (index == 0) {
-      measure_id_reads("scan_1000_ids", "find_id_among_1000", environment, controller);
-    }
+    submit_order(kFirstAbsentId + 4 * index, kIdsPerOrder, kIdStep);
+    if (index == 4)
+      measure_id_reads("scan_1000_ids", nullptr, environment, controller, kFirstAbsentId, 0);
+    if (index != 37) continue;
+    measure_id_reads("scan_8000_ids", nullptr, environment, controller, kFirstAbsentId, 0);
+    report_cost("store_id_among_8000", submit_order(kFirstAbsentId + 1, 1, 1));
   }
-  measure_id_reads("scan_8000_ids", "find_id_among_8000", environment, controller);
-  measure_boot("boot_full_8000_ids", mesh, controller);
+  measure_id_reads("scan_25000_ids", nullptr, environment, controller, kFirstAbsentId, 0);
+  report_cost("store_id_among_25000", submit_order(kFirstAbsentId + 2, 1, 1));
+  measure_boot("boot_full_25000_ids", mesh, controller);
 
-  controller.submit_order(
-      environment.authority.sign_revocation(kFirstAbsentId, kOrderCount * kIdsPerOrder + 1));
-  measure_id_reads("scan_one_large_order", "find_id_in_one_large_order", environment, controller);
+  // Four orders cover those, and five more nearly reach the limit.
+  for (std::uint32_t index = 0; index < 4; ++index)
+    submit_order(kFirstAbsentId + 4 * index, kOrderCount * kIdsPerOrder / 4 + 1, 16);
+  for (std::uint32_t index = 0; index < 5; ++index) {
+    const Cost cost = submit_order(120'000 + index, 7900, 24);
+    if (index == 0) report_cost("store_7900_ids", cost);
+  }
+  report_cost("store_id_among_64000", submit_order(kFirstAbsentId + 3, 1, 1));
+  measure_boot("boot_full_64000_ids", mesh, controller);
+  submit_order(kIndexedIdLimit + 1, 940, 16);
+  measure_id_reads("scan_unindexed_ids", "find_unindexed_id", environment, controller,
+                   kIndexedIdLimit + 1, 16);
 }
 
 }  // namespace

@@ -45,6 +45,8 @@ class CostMeter final : public Crypto, public Flash {
     return finish_measurement();
   }
 
+  void add_model_time(CpuTime time) { cost_.model_time += time; }
+
   Digest compute_hash(ByteParts parts) override;
   Secret<32> compute_prf(ByteView key, ByteParts parts) override;
   void seal_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,

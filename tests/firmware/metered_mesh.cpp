@@ -54,7 +54,9 @@ bool MeteredDevice::send_message(NodeId destination) {
 }
 
 void MeteredDevice::submit_order(ByteView order) {
-  if (get_node().submit_order(order) != OrderOutcome::kApplied) __builtin_trap();
+  run_handler(costs_.sends, {}, [&] {
+    if (get_node().submit_order(order) != OrderOutcome::kApplied) __builtin_trap();
+  });
   run_timers();
 }
 

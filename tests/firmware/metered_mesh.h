@@ -55,6 +55,13 @@ class MeteredDevice final : private Clock, private Radio, private WallClock, pri
   std::vector<MeteredDevice*> neighbors;
 
  private:
+  void on_revocation(NodeId /*id*/) override { meter_.add_model_time(harness::kNewIdCost); }
+  void on_ids_loaded(std::size_t id_count) override {
+    meter_.add_model_time(static_cast<int>(id_count) * harness::kLoadedIdCost);
+  }
+  void on_ids_scanned(std::size_t id_count) override {
+    meter_.add_model_time(static_cast<int>(id_count) * harness::kScannedIdCost);
+  }
   Instant get_time() override { return mesh_time_ - boot_time_; }
   WallTime get_wall_time() override;
   void configure_listening(const ListenSettings& /*settings*/) override {}

@@ -41,7 +41,8 @@ std::vector<std::uint8_t> TestAuthority::sign_revocation(std::uint32_t first_id,
   for (std::uint32_t index = 0; index < id_count; ++index) {
     ids[index] = NodeId{first_id + index * id_step};
   }
-  const OrderContents contents{.ids = ids};
+  std::vector<std::uint8_t> words(ids.size() * kRevokedIdBytes);
+  const OrderContents contents{.ids = ids, .packed_words = pack_order_ids(ids, words)};
   std::vector<std::uint8_t> order(contents.get_layout().get_total_size());
   encode_order(crypto_, *this, contents, order);
   return order;

@@ -9,9 +9,9 @@ OPERATIONS = """
     hash_32_bytes hash_1024_bytes prf_32_bytes prf_frame
     handle_frame handle_transmit_result run_timers
     join_mesh forward_reading send_reading relay_key
-    scan_log_record scan_1000_ids scan_8000_ids scan_one_large_order
-    find_id_among_1000 find_id_among_8000 find_id_in_one_large_order
-    boot_empty boot_full_new_flash boot_full_used_flash boot_full_8000_ids
+    scan_log_record scan_1000_ids scan_8000_ids scan_25000_ids scan_unindexed_ids find_unindexed_id
+    store_id_among_8000 store_id_among_25000 store_id_among_64000 store_7900_ids
+    boot_empty boot_full_new_flash boot_full_used_flash boot_full_25000_ids boot_full_64000_ids
 """.split()
 
 

@@ -51,21 +51,53 @@ struct Revocations {
     return order;
   }
 
-  /// The definition in docs/storage.md.
-  StateDigest compute_digest() const {
+  std::vector<std::uint8_t> sign_packed_order() const {
+    const std::vector id_list(ids.begin(), ids.end());
+    std::vector<std::uint8_t> words(ids.size() * kRevokedIdBytes);
+    const OrderContents contents{.rotation_count = rotation_count,
+                                 .ids = id_list,
+                                 .packed_words = pack_order_ids(id_list, words)};
+    std::vector<std::uint8_t> order(contents.get_layout().get_total_size());
+    encode_order(test_crypto, kTestRoot, contents, order);
+    return order;
+  }
+
+  Digest compute_chain(NodeId first_id, std::uint32_t count) const {
     Digest chain{};
     ByteBuffer<340 * kRevokedIdBytes> block;
     const auto hash_block = [&] {
-      chain = test_crypto.compute_hash({to_bytes("fieldmesh revocation state:"), chain,
-                                        encode_integer<3>(rotation_count), block});
+      chain = test_crypto.compute_hash(
+          {to_bytes("fieldmesh revocation state:"), chain, encode_integer<3>(count), block});
       block.clear();
     };
-    for (const NodeId id : ids) {
-      Writer(block).write_node_id(id);
+    for (auto id = ids.lower_bound(first_id); id != ids.end(); ++id) {
+      Writer(block).write_node_id(*id);
       if (block.full()) hash_block();
     }
     hash_block();
-    return take_prefix<StateDigest>(chain);
+    return chain;
+  }
+
+  /// The definition in docs/storage.md.
+  StateDigest compute_digest() const {
+    if (ids.size() <= 8192) return take_prefix<StateDigest>(compute_chain(kNoNode, rotation_count));
+    constexpr std::uint32_t kLeafIdCount = 4992;
+    ByteBuffer<65 * sizeof(StateDigest)> leaves;
+    auto id = ids.begin();
+    for (std::uint32_t index = 0; index < 64; ++index) {
+      Bytes<kLeafIdCount / 8> bits{};
+      Digest hash{};
+      const auto first_id = id;
+      for (; id != ids.end() && to_underlying(*id) / kLeafIdCount == index; ++id)
+        bits[to_underlying(*id) % kLeafIdCount / 8] |=
+            static_cast<std::uint8_t>(1U << to_underlying(*id) % 8);
+      if (id != first_id)
+        hash = test_crypto.compute_hash({to_bytes("fieldmesh revocation leaf:"), bits});
+      Writer(leaves).write_bytes(take_prefix<Bytes<16>>(hash));
+    }
+    Writer(leaves).write_bytes(take_prefix<Bytes<16>>(compute_chain(NodeId{64 * kLeafIdCount}, 0)));
+    return take_prefix<StateDigest>(test_crypto.compute_hash(
+        {to_bytes("fieldmesh revocation tree:"), encode_integer<3>(rotation_count), leaves}));
   }
 
   bool matches_state(const RevocationState& state) const {

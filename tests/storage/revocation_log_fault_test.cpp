@@ -65,7 +65,7 @@ TEST(RevocationLogFaultTest, PowerLossDuringCompactionKeepsState) {
 }
 
 TEST(RevocationLogFaultTest, RepeatedlyInterruptedCopyDoesNotExhaustSpace) {
-  Revocations model = make_id_range(1, kMaxRevokedCount);
+  Revocations model = make_id_range(1, kMaxOrderIdCount);
   MemoryFlash flash = make_fragmented_flash({model});
   ASSERT_TRUE(ObservedLog(flash).log.add_order(Revocations{{}, 1}.sign_order()));
   for (std::uint64_t seed = 0; seed < 12; ++seed) {

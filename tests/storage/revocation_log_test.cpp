@@ -7,7 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 
-static_assert(sizeof(RevocationLog) <= 4200 + 2 * sizeof(WideIdChecksum));
+static_assert(sizeof(RevocationLog) <= 5500 + 2 * sizeof(WideIdChecksum));
 
 class RevocationLogTest : public testing::Test {
  protected:
@@ -92,32 +92,29 @@ TEST_F(RevocationLogTest, RedundantMultiChunkOrderIsReceivedOnceAndNeverLoaded) 
 
 TEST_F(RevocationLogTest, FullLogRefusesOrdersUntilCumulativeOrderCompactsIt) {
   for (std::size_t id = 1; id < kMaxStoredOrderCount; ++id) apply_order(make_id_range(id, 1));
-  apply_order(make_id_range(kMaxStoredOrderCount, kMaxRevokedCount - kMaxStoredOrderCount));
-  EXPECT_EQ(log.add_order(make_id_range(kMaxRevokedCount, 1).sign_order()),
+  apply_order(make_id_range(kMaxStoredOrderCount, kMaxOrderIdCount - kMaxStoredOrderCount));
+  EXPECT_EQ(log.add_order(make_id_range(kMaxOrderIdCount, 1).sign_order()),
             tl::unexpected(OrderError::kLimitExceeded));
   expect_model_state();
 
-  apply_order(make_id_range(1, kMaxRevokedCount));
+  apply_order(make_id_range(1, kMaxOrderIdCount));
   ASSERT_EQ(log.get_order_count(), 1U);
   EXPECT_EQ(node.read_order(0), model.sign_order());
-  EXPECT_EQ(node.reported_ids.size(), kMaxRevokedCount);
-  EXPECT_EQ(log.add_order(make_id_range(9000, 1).sign_order()),
-            tl::unexpected(OrderError::kLimitExceeded));
-  EXPECT_EQ(node.receive_order(make_id_range(9000, 100).sign_order()),
-            tl::unexpected(OrderError::kLimitExceeded));
+  EXPECT_EQ(node.reported_ids.size(), kMaxOrderIdCount);
   apply_order({{}, 1});
   expect_model_state();
-  for (std::uint32_t id = 1; id < 2 * kMaxRevokedCount; ++id) {
-    ASSERT_EQ(log.is_revoked(NodeId{id}), id <= kMaxRevokedCount);
+  for (std::uint32_t id = 1; id < 2 * kMaxOrderIdCount; ++id) {
+    ASSERT_EQ(log.is_revoked(NodeId{id}), id <= kMaxOrderIdCount);
   }
 }
 
 TEST_F(RevocationLogTest, OverlappingOrdersBeyondByteLimitAreRefused) {
   apply_order(make_id_range(1, 8000));
   apply_order(make_id_range(2, 8000));
-  EXPECT_EQ(node.receive_order(make_id_range(3, 8000).sign_order()),
+  apply_order(make_id_range(3, 8000));
+  EXPECT_EQ(node.receive_order(make_id_range(4, 8000).sign_order()),
             tl::unexpected(OrderError::kLimitExceeded));
-  apply_order(make_id_range(1, 8002));
+  apply_order(make_id_range(1, 8003));
   expect_model_state();
 }
 

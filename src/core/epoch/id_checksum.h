@@ -16,8 +16,11 @@ struct BasicIdChecksum {
   static constexpr std::size_t kBucketCount = BucketCount;
 
   /// A second hash, because a roster's ids may all have one remainder.
+  static std::size_t get_bucket_of_hash(std::uint64_t hash) {
+    return mix_bits(hash) % kBucketCount;
+  }
   static std::size_t get_bucket(NodeId id) {
-    return mix_bits(mix_bits(to_underlying(id))) % kBucketCount;
+    return get_bucket_of_hash(mix_bits(to_underlying(id)));
   }
   void add_id(NodeId id) { sums[get_bucket(id)] ^= mix_bits(to_underlying(id)); }
   std::uint64_t get_sum(NodeId id) const { return sums[get_bucket(id)]; }
@@ -32,12 +35,14 @@ struct BasicIdChecksum {
 
 /// Small enough to be written with each key. It discriminates among up to about 190 ids.
 using IdChecksum = BasicIdChecksum<4>;
-/// Its changes are written with each order. A bucket has 32 of the most ids that a state can have.
+/// Its changes are written with each order.
 using WideIdChecksum = BasicIdChecksum<256>;
 
 /// The sums of all subsets of the ids of one bucket, by Gaussian elimination.
 class IdSpan {
  public:
+  static constexpr std::size_t kMaxRank = 64;
+
   /// Returns false if the span already contains the hash of `id`.
   bool add_id(NodeId id) {
     const std::uint64_t remainder = reduce_vector(mix_bits(to_underlying(id)));
@@ -55,7 +60,7 @@ class IdSpan {
   }
 
   /// Indexed by the lowest set bit.
-  std::array<std::uint64_t, 64> basis_{};
+  std::array<std::uint64_t, kMaxRank> basis_{};
 };
 
 }  // namespace fieldmesh

@@ -33,4 +33,14 @@ class IdReader {
   IdRun run_;
 };
 
+/// Calls `visit` with each revoked id of `order`, in ascending order.
+template <typename Visitor>
+void visit_order_ids(const StoredOrder& order, Visitor visit) {
+  IdRun ids;
+  for (std::size_t index = 0; index < order.get_id_count(); index += ids.size()) {
+    order.read_ids(index, ids);
+    for (const EncodedId& id : ids) visit(decode_id(id));
+  }
+}
+
 }  // namespace fieldmesh

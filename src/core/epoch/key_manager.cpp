@@ -58,10 +58,8 @@ void KeyManager::load_key() {
 
 bool KeyManager::should_reject_source(NodeId id) {
   if (!revocations_.may_be_revoked(id)) return false;
-  if (revocations_.is_excluded(id)) return true;
-  // Either a false positive or corruption. A revocation would have ended the session.
-  if (links_.neighbors.find_session(id) != nullptr) return false;
-  check_stored_orders();
+  // The order that lists `id` may be corrupt, and its loss would show only at the next boot.
+  if (links_.neighbors.find_session(id) == nullptr) check_stored_orders();
   return revocations_.is_excluded(id);
 }
 

@@ -5,7 +5,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kMaxOrderVersion = 4;
+constexpr std::uint8_t kPackedOrderVersion = 5;
 constexpr std::uint8_t kHistoryOrderVersion = 3;
 constexpr std::uint8_t kOrderVersion = 2;
 constexpr std::uint8_t kTokenlessOrderVersion = 1;
@@ -52,6 +52,10 @@ ByteView limit_size(ByteView bytes, std::size_t max_size) {
 }
 
 std::uint32_t get_word(const OrderContents& contents, std::size_t index) {
+  if (!contents.packed_words.empty() && index >= OrderLayout::kPackedHeadIdCount) {
+    const std::size_t offset = (index - OrderLayout::kPackedHeadIdCount) * kRevokedIdBytes;
+    return Reader(contents.packed_words.subspan(offset)).read_u24();
+  }
   if (index < contents.ids.size()) return to_underlying(contents.ids[index]);
   index -= contents.ids.size();
   const std::size_t table_size = contents.table_words.size();
@@ -60,6 +64,7 @@ std::uint32_t get_word(const OrderContents& contents, std::size_t index) {
 }
 
 std::uint8_t select_version(const OrderContents& contents) {
+  if (!contents.packed_words.empty()) return kPackedOrderVersion;
   return contents.history_words.empty() ? kOrderVersion : kHistoryOrderVersion;
 }
 
@@ -72,6 +77,8 @@ void write_header(Crypto& crypto, OrderChunk& chunk, const OrderContents& conten
       .write_u16(static_cast<std::uint16_t>(contents.ids.size() | (has_table ? kTableFlag : 0)))
       .write_u16(token.index)
       .write_bytes(token.value);
+  if (!contents.packed_words.empty())
+    Writer(chunk).write_u16(static_cast<std::uint16_t>(contents.get_word_count()));
   if (!has_table) return;
   Writer(chunk)
       .write_u16(contents.table_version)
@@ -123,14 +130,16 @@ tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes) {
   if (bytes.empty()) return tl::unexpected(OrderError::kTruncated);
   Reader reader(bytes);
   const std::uint8_t version = reader.read_u8();
-  if (version < kTokenlessOrderVersion || version > kMaxOrderVersion) {
+  if (version < kTokenlessOrderVersion || version > kPackedOrderVersion) {
     return tl::unexpected(OrderError::kUnsupportedVersion);
   }
   OrderHeader header{.rotation_count = reader.read_u24(), .id_count = reader.read_u16()};
   if (version != kTokenlessOrderVersion) {
     const OrderToken token{reader.read_u16(), reader.read_array<OrderToken::Value>()};
     if (token.index != 0) header.token = token;
-    if ((header.id_count & kTableFlag) != 0) {
+    if (version == kPackedOrderVersion) {
+      header.packed_word_count = reader.read_u16();
+    } else if ((header.id_count & kTableFlag) != 0) {
       header.id_count -= kTableFlag;
       header.table_id = {reader.read_u16(), reader.read_u32()};
       header.table_word_count = reader.read_u16();
@@ -138,10 +147,16 @@ tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes) {
   }
   if (!reader.is_valid()) return tl::unexpected(OrderError::kTruncated);
   if (header.id_count + header.table_word_count > OrderLayout::kMaxWordCount ||
+      header.packed_word_count > OrderLayout::kMaxWordCount ||
       header.rotation_count > kMaxRotationCount) {
     return tl::unexpected(OrderError::kLimitExceeded);
   }
   header.header_size = bytes.size() - reader.get_remaining_size();
+  if (version == kPackedOrderVersion &&
+      (!header.is_packed() || header.get_layout().get_chunk_count() == 1 ||
+       header.id_count <= OrderLayout::kPackedHeadIdCount)) {
+    return tl::unexpected(OrderError::kMalformed);
+  }
   return header;
 }
 
@@ -165,10 +180,6 @@ tl::expected<OrderHead, OrderError> parse_order(ByteView order) {
   if (order.size() < expected_size) return tl::unexpected(OrderError::kTruncated);
   if (order.size() > expected_size) return tl::unexpected(OrderError::kMalformed);
   return head;
-}
-
-NodeId read_revoked_id(ByteView order, OrderLayout layout, std::size_t id_index) {
-  return Reader(order.subspan(layout.get_word_offset(id_index))).read_node_id();
 }
 
 bool verify_order_head(Crypto& crypto, const RootPublicKey& root_key, const OrderHead& head) {
@@ -195,22 +206,59 @@ ChunkVerifier::ChunkVerifier(const OrderHead& head)
     : layout_(head.get_layout()),
       next_hash_(head.next_hash),
       last_id_(read_last_id(head.ids)),
-      remaining_id_bytes_(head.id_count * kRevokedIdBytes - head.ids.size()) {}
+      next_id_index_(head.ids.size() / kRevokedIdBytes),
+      id_count_(head.id_count),
+      is_packed_(head.is_packed()) {}
 
-tl::expected<ByteView, OrderError> ChunkVerifier::verify_chunk(Crypto& crypto, ByteView chunk) {
+tl::expected<IdRun, OrderError> ChunkVerifier::verify_chunk(Crypto& crypto, ByteView chunk) {
   if (is_complete() || chunk.size() != layout_.get_chunk_size(next_index_) ||
       compute_chunk_hash(crypto, next_index_, chunk) != next_hash_) {
     return tl::unexpected(OrderError::kUnexpectedChunk);
   }
   Reader reader(chunk);
-  const ByteView ids =
-      limit_size(reader.read_view(count_word_bytes(layout_, next_index_)), remaining_id_bytes_);
-  if (!are_ids_ascending(last_id_, ids)) return tl::unexpected(OrderError::kMalformed);
-  if (has_next_hash(layout_, next_index_)) next_hash_ = reader.read_array<ChunkHash>();
-  last_id_ = read_last_id(ids);
-  remaining_id_bytes_ -= ids.size();
+  Reader words(reader.read_view(count_word_bytes(layout_, next_index_)));
+  const bool is_last = !has_next_hash(layout_, next_index_);
+  IdRun ids;
+  if (is_packed_) {
+    const auto header = words.read_array<RiceHeader>();
+    if (!words.is_valid() || unpack_ids(header, words.read_remaining(), ids) != next_id_index_ ||
+        next_id_index_ + ids.size() > id_count_ ||
+        is_last != (next_id_index_ + ids.size() == id_count_)) {
+      return tl::unexpected(OrderError::kMalformed);
+    }
+  } else {
+    while (words.get_remaining_size() != 0 && next_id_index_ + ids.size() < id_count_)
+      ids.push_back(words.read_array<EncodedId>());
+  }
+  const ByteView id_bytes = view_id_bytes(ids);
+  if (!are_ids_ascending(last_id_, id_bytes)) return tl::unexpected(OrderError::kMalformed);
+  if (!is_last) next_hash_ = reader.read_array<ChunkHash>();
+  last_id_ = read_last_id(id_bytes);
+  next_id_index_ += ids.size();
   ++next_index_;
   return ids;
+}
+
+ByteView pack_order_ids(std::span<const NodeId> ids, MutableByteView buffer) {
+  constexpr std::size_t kChunkBytes = OrderLayout::kChunkWordCount * kRevokedIdBytes;
+  // A packed order has at least two chunks.
+  constexpr std::size_t kMinWordCount =
+      OrderLayout::kMaxSingleChunkIdCount - OrderLayout::kPackedHeadIdCount;
+  if (ids.size() <= OrderLayout::kMaxSingleChunkIdCount) return {};
+  std::ranges::fill(buffer, 0);
+  std::size_t word_count = 0;
+  for (std::size_t index = OrderLayout::kPackedHeadIdCount, offset = 0; index < ids.size();
+       offset += kChunkBytes) {
+    if (offset + kRiceHeaderBytes > buffer.size()) return {};
+    const MutableByteView chunk = buffer.subspan(offset);
+    const PackedSize size = pack_ids(ids, index, chunk.first(std::min(chunk.size(), kChunkBytes)));
+    index += size.id_count;
+    word_count =
+        std::max(kMinWordCount, (offset + size.byte_count + kRevokedIdBytes - 1) / kRevokedIdBytes);
+  }
+  // The longer header takes less than one word.
+  if (OrderLayout::kPackedHeadIdCount + word_count >= ids.size()) return {};
+  return buffer.first(word_count * kRevokedIdBytes);
 }
 
 std::uint32_t compute_table_hash(Crypto& crypto, std::span<const std::uint32_t> table_words) {

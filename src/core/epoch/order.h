@@ -14,7 +14,8 @@
 // count announces the table. The last chunk has no next hash.
 // The header of version 1 ends after the id count. Version 3 differs from 2 only by a table's
 // history, which the word count includes and the hash does not. Version 4 has either form, and
-// is only read.
+// is only read. Version 5 is packed: it has no table, its header ends with its word count (2), and
+// the words of each chunk after the head hold a Rice code of its ids (packed_ids.h).
 #pragma once
 
 #include <algorithm>
@@ -25,6 +26,7 @@
 #include "core/base/static_vector.h"
 #include "core/base/types.h"
 #include "core/epoch/assignment.h"
+#include "core/epoch/packed_ids.h"
 #include "core/identity/order_token.h"
 #include "core/limits.h"
 #include "core/platform/crypto.h"
@@ -36,9 +38,8 @@ using OrderId = Bytes<8>;
 using OrderChunk = ByteBuffer<kMaxOrderChunkBytes>;
 using ChunkHash = Bytes<16>;
 
-inline constexpr std::size_t kRevokedIdBytes = 3;
-/// Keeps the epoch within kMaxEpoch for any number of revoked ids.
-inline constexpr std::uint32_t kMaxRotationCount = kMaxEpoch - kMaxRevokedCount;
+/// Keeps the epoch of one order within kMaxEpoch.
+inline constexpr std::uint32_t kMaxRotationCount = kMaxEpoch - kMaxOrderIdCount;
 
 /// The sizes and offsets within an encoded order, all of which follow from its header.
 class OrderLayout {
@@ -46,13 +47,19 @@ class OrderLayout {
   static constexpr std::size_t kHeaderBytes = 18;
   /// With an assignment table.
   static constexpr std::size_t kMaxHeaderBytes = kHeaderBytes + 8;
-  static constexpr std::size_t kMaxWordCount = kMaxRevokedCount;
+  static constexpr std::size_t kPackedHeaderBytes = kHeaderBytes + 2;
+  static constexpr std::size_t kMaxWordCount = kMaxOrderIdCount;
   /// The most words in any chunk.
   static constexpr std::size_t kChunkWordCount =
       (kMaxOrderChunkBytes - sizeof(ChunkHash)) / kRevokedIdBytes;
   /// The largest order that consists of its head alone.
   static constexpr std::size_t kMaxSingleChunkIdCount =
       (kMaxOrderHeadBytes - kHeaderBytes - sizeof(Signature)) / kRevokedIdBytes;
+
+  /// The ids in the head of a packed order, which are not packed.
+  static constexpr std::size_t kPackedHeadIdCount =
+      (kMaxOrderHeadBytes - kPackedHeaderBytes - sizeof(Signature) - sizeof(ChunkHash)) /
+      kRevokedIdBytes;
 
   constexpr explicit OrderLayout(std::size_t word_count, std::size_t header_size = kHeaderBytes)
       : word_count_(word_count), header_size_(header_size) {}
@@ -135,10 +142,15 @@ struct OrderHeader {
   std::optional<OrderToken> token;
   AssignmentTableId table_id;
   std::size_t table_word_count = 0;
+  /// Zero unless the order is packed.
+  std::size_t packed_word_count = 0;
   std::size_t header_size = OrderLayout::kHeaderBytes;
 
+  bool is_packed() const { return packed_word_count != 0; }
   bool is_version_1() const { return header_size < OrderLayout::kHeaderBytes; }
-  OrderLayout get_layout() const { return OrderLayout(id_count + table_word_count, header_size); }
+  OrderLayout get_layout() const {
+    return OrderLayout(is_packed() ? packed_word_count : id_count + table_word_count, header_size);
+  }
 };
 
 /// Parses the header at the start of `bytes` and ignores what follows it.
@@ -162,9 +174,6 @@ struct OrderHead : OrderHeader {
 /// Returns the head of a whole encoded order after checking the order's size. Verifies nothing.
 [[nodiscard]] tl::expected<OrderHead, OrderError> parse_order(ByteView order);
 
-/// Returns the id with rank `id_index`. `order` extends at least to the chunk that holds it.
-NodeId read_revoked_id(ByteView order, OrderLayout layout, std::size_t id_index);
-
 [[nodiscard]] bool verify_order_head(Crypto& crypto, const RootPublicKey& root_key,
                                      const OrderHead& head);
 
@@ -183,15 +192,17 @@ class ChunkVerifier {
 
   /// Advances if `chunk` is the next chunk, and returns its revoked ids. On an error nothing
   /// changes: kUnexpectedChunk if the hash differs, kMalformed if the root signed ids that do not
-  /// ascend.
-  [[nodiscard]] tl::expected<ByteView, OrderError> verify_chunk(Crypto& crypto, ByteView chunk);
+  /// ascend or decode.
+  [[nodiscard]] tl::expected<IdRun, OrderError> verify_chunk(Crypto& crypto, ByteView chunk);
 
  private:
   OrderLayout layout_;
   std::size_t next_index_ = 1;
   ChunkHash next_hash_;
   NodeId last_id_;
-  std::size_t remaining_id_bytes_;
+  std::size_t next_id_index_;
+  std::size_t id_count_;
+  bool is_packed_;
 };
 
 /// The holder of the root private key.
@@ -210,15 +221,25 @@ struct OrderContents {
   std::uint16_t table_version = 0;  // 0 if there is no assignment table.
   std::span<const std::uint32_t> table_words;
   std::span<const std::uint32_t> history_words;
+  /// If not empty, the result of pack_order_ids() for `ids`. There must then be no table.
+  ByteView packed_words;
 
   std::size_t get_word_count() const {
+    if (!packed_words.empty())
+      return OrderLayout::kPackedHeadIdCount + packed_words.size() / kRevokedIdBytes;
     return ids.size() + table_words.size() + history_words.size();
   }
   OrderLayout get_layout() const {
+    if (!packed_words.empty())
+      return OrderLayout(get_word_count(), OrderLayout::kPackedHeaderBytes);
     return OrderLayout(get_word_count(), table_version == 0 ? OrderLayout::kHeaderBytes
                                                             : OrderLayout::kMaxHeaderBytes);
   }
 };
+
+/// Returns the words after the head of a packed order for `ids`, as a prefix of `buffer`, which has
+/// 3 bytes for each id. The result is empty if packing would not make the order smaller.
+ByteView pack_order_ids(std::span<const NodeId> ids, MutableByteView buffer);
 
 /// Returns AssignmentTableId::hash.
 std::uint32_t compute_table_hash(Crypto& crypto, std::span<const std::uint32_t> table_words);

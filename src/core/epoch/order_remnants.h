@@ -10,7 +10,7 @@
 namespace fieldmesh {
 
 /// By the index of an id in one order.
-using IdIndexSet = std::bitset<kMaxRevokedCount>;
+using IdIndexSet = std::bitset<kMaxOrderIdCount>;
 
 /// Returns the ids of `order` whose bytes occur outside the intact orders, in the pages of
 /// kOrderRegion that have an older format version.

@@ -1,5 +1,8 @@
 #include "core/epoch/order_store.h"
 
+#include <utility>
+
+#include "core/epoch/id_reader.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
@@ -12,7 +15,7 @@ constexpr std::size_t count_pages(std::size_t chunk_count) {
 }
 
 constexpr std::size_t kMaxOrderPageCount =
-    count_pages(OrderLayout(kMaxRevokedCount).get_chunk_count());
+    count_pages(OrderLayout(OrderLayout::kMaxWordCount).get_chunk_count());
 /// New orders leave these pages free, so that compaction can always copy the orders of one page.
 constexpr std::size_t kReservedPageCount = kMaxOrderPageCount + 2;
 /// Room for the largest order, and for a single-chunk order that interrupts it.
@@ -28,9 +31,27 @@ std::uint16_t to_head_word(LogPosition position) {
 
 }  // namespace
 
-OrderStore::OrderStore(Flash& flash, std::optional<LogPosition> end)
-    : log_(flash, kOrderRegion, kSparePageCount) {
+OrderStore::OrderStore(Flash& flash, IdBitmap& indexed_ids)
+    : log_(flash, kOrderRegion, kSparePageCount), indexed_ids_(&indexed_ids) {
+  load_orders();
+}
+
+OrderStore::OrderStore(Flash& flash, LogPosition end) : log_(flash, kOrderRegion, kSparePageCount) {
   load_orders(end);
+}
+
+bool OrderStore::has_unindexed_ids() const {
+  return std::ranges::any_of(entries_,
+                             [](const IndexEntry& entry) { return entry.has_unindexed_ids; });
+}
+
+bool OrderStore::contains_id(NodeId id) const {
+  if (IdBitmap::can_hold_id(id)) return indexed_ids_->contains_id(id);
+  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
+    if (has_unindexed_ids(order_index) && get_order(order_index).contains_id(encode_node_id(id)))
+      return true;
+  }
+  return false;
 }
 
 StoredOrder OrderStore::get_order(std::size_t order_index) const {
@@ -38,10 +59,8 @@ StoredOrder OrderStore::get_order(std::size_t order_index) const {
 }
 
 std::optional<std::size_t> OrderStore::find_order(const OrderId& id) const {
-  const std::uint16_t id_prefix = Reader(id).read_u16();
   for (std::size_t order_index = get_order_count(); order_index-- > 0;) {
-    if (entries_[order_index].id_prefix == id_prefix &&
-        get_order(order_index).read_order_id() == id) {
+    if (entries_[order_index].id_prefix == id[0] && get_order(order_index).read_order_id() == id) {
       return order_index;
     }
   }
@@ -58,10 +77,7 @@ std::size_t OrderStore::count_covered_orders(const StoredOrder& order) const {
 
 bool OrderStore::has_capacity_for(const StoredOrder& order) const {
   std::size_t order_count = get_order_count() + 1;
-  std::size_t stored_bytes = order.count_stored_bytes();
-  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
-    stored_bytes += get_order(order_index).count_stored_bytes();
-  }
+  std::size_t stored_bytes = stored_bytes_ + order.count_stored_bytes();
   const auto is_within_limits = [&] {
     return order_count <= kMaxStoredOrderCount && stored_bytes <= kMaxStoredOrderBytes;
   };
@@ -97,6 +113,7 @@ StoredOrder OrderStore::view_new_order(ByteView last_chunk) const {
 void OrderStore::finish_order(bool has_stored_ids) {
   index_order(*new_head_position_, has_stored_ids);
   new_head_position_.reset();
+  unchecked_count_ = get_order_count();
   release_unused_pages();
 }
 
@@ -106,7 +123,23 @@ void OrderStore::drop_corrupt_orders() {
   }
 }
 
+void OrderStore::check_newest_orders() {
+  const std::size_t unchecked_count = std::exchange(unchecked_count_, get_order_count());
+  step_check();
+  unchecked_count_ = std::min(unchecked_count_, unchecked_count);
+}
+
+void OrderStore::step_check() {
+  for (std::size_t byte_count = 0; unchecked_count_ > 0 && byte_count < kFlashPageBytes;) {
+    const StoredOrder order = get_order(--unchecked_count_);
+    if (!order.is_intact()) return load_orders();
+    byte_count += order.count_stored_bytes();
+  }
+}
+
 bool OrderStore::step_maintenance() {
+  step_check();
+  if (unchecked_count_ > 0) return true;
   if (log_.step_maintenance()) return true;
   if (new_head_position_ || log_.get_free_page_count() >= kTargetFreePageCount) return false;
   return step_compaction();
@@ -121,28 +154,60 @@ LogPosition OrderStore::get_head_position(std::size_t order_index) const {
 void OrderStore::load_orders(std::optional<LogPosition> end) {
   ++load_count_;
   entries_.clear();
+  stored_bytes_ = 0;
+  unchecked_count_ = 0;
   relocation_.reset();
+  if (indexed_ids_ != nullptr) indexed_ids_->clear();
+  bool has_all_orders = true;
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
     if (end && record->position >= *end) return;
     if (record->type == RecordType::kOrderHead && StoredOrder(log_, record->position).is_intact()) {
-      index_order(record->position, /*may_share_ids=*/true);
+      has_all_orders &= index_order(record->position, /*has_stored_ids=*/std::nullopt);
     }
   }
+  if (!has_all_orders && indexed_ids_ != nullptr) rebuild_indexed_ids();
   release_unused_pages();
 }
 
-void OrderStore::index_order(LogPosition head_position, bool may_share_ids) {
+bool OrderStore::index_order(LogPosition head_position, std::optional<bool> has_stored_ids) {
   const StoredOrder order(log_, head_position);
-  for (std::size_t order_index = get_order_count(); order_index-- > 0;) {
-    const StoredOrder stored = get_order(order_index);
-    if ((may_share_ids || stored.get_id_count() == 0) && order.covers_order(stored)) {
-      entries_.erase(&entries_[order_index]);
+  bool has_unindexed_ids = false;
+  bool has_known_id = false;
+  visit_order_ids(order, [&](NodeId id) {
+    if (indexed_ids_ == nullptr || !IdBitmap::can_hold_id(id)) {
+      has_unindexed_ids = true;
+    } else if (!indexed_ids_->insert_id(id)) {
+      has_known_id = true;
     }
+  });
+  const bool is_loading = !has_stored_ids;
+  for (std::size_t order_index = get_order_count(); order_index-- > 0;) {
+    const IndexEntry entry = entries_[order_index];
+    const bool may_share_ids =
+        has_stored_ids.value_or(has_known_id || (has_unindexed_ids && entry.has_unindexed_ids));
+    if (entry.has_ids && !may_share_ids) continue;
+    const StoredOrder stored = get_order(order_index);
+    // A corrupt order may only seem covered. It stays until step_check() reports it.
+    if (!order.covers_order(stored) || (!is_loading && !stored.is_intact())) continue;
+    stored_bytes_ -= stored.count_stored_bytes();
+    entries_.erase(&entries_[order_index]);
   }
-  // The index can be full only if corruption destroyed an order that had dropped others.
-  if (entries_.full()) return;
-  const OrderId id = order.read_order_id();
-  entries_.push_back({to_head_word(head_position), Reader(id).read_u16()});
+  // The index can be full only after corruption, of such an order or of one that had dropped
+  // others.
+  if (entries_.full()) return false;
+  entries_.push_back({to_head_word(head_position), order.read_order_id()[0],
+                      order.get_id_count() != 0, has_unindexed_ids});
+  stored_bytes_ += order.count_stored_bytes();
+  return true;
+}
+
+void OrderStore::rebuild_indexed_ids() {
+  indexed_ids_->clear();
+  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
+    visit_order_ids(get_order(order_index), [this](NodeId id) {
+      if (IdBitmap::can_hold_id(id)) indexed_ids_->insert_id(id);
+    });
+  }
 }
 
 std::size_t OrderStore::find_first_in_log() const {

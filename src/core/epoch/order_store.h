@@ -4,14 +4,17 @@
 // order that covers it is later in the log, so loading drops it again.
 #pragma once
 
+#include "core/epoch/id_bitmap.h"
 #include "core/epoch/stored_order.h"
 
 namespace fieldmesh {
 
 class OrderStore {
  public:
-  /// With `end`, it has only the orders before that position, and must not be changed.
-  explicit OrderStore(Flash& flash, std::optional<LogPosition> end = {});
+  /// Keeps `indexed_ids` equal to the ids of the stored orders that it can hold.
+  OrderStore(Flash& flash, IdBitmap& indexed_ids);
+  /// Has only the orders before `end`. It must not be changed, and has no indexed ids.
+  OrderStore(Flash& flash, LogPosition end);
 
   std::size_t get_order_count() const { return entries_.size(); }
   StoredOrder get_order(std::size_t order_index) const;
@@ -20,6 +23,15 @@ class OrderStore {
     if (entries_.empty()) return std::nullopt;
     return get_head_position(get_order_count() - 1);
   }
+
+  const IdBitmap& get_indexed_ids() const { return *indexed_ids_; }
+  /// True if the order lists an id that the bitmap cannot hold.
+  bool has_unindexed_ids(std::size_t order_index) const {
+    return entries_[order_index].has_unindexed_ids;
+  }
+  bool has_unindexed_ids() const;
+  /// Reads flash only for an id that the bitmap cannot hold.
+  bool contains_id(NodeId id) const;
 
   std::size_t count_covered_orders(const StoredOrder& order) const;
   /// True if `order` fits beside the stored orders that it does not cover.
@@ -37,6 +49,9 @@ class OrderStore {
 
   /// Verifies every checksum and, if one fails, loads the intact orders as a boot would.
   void drop_corrupt_orders();
+  /// The same for the newest orders, up to about one page. step_maintenance() checks the others
+  /// after each new order.
+  void check_newest_orders();
   /// Increases whenever corrupt orders are dropped, which compaction can also cause.
   std::uint32_t get_load_count() const { return load_count_; }
 
@@ -48,8 +63,10 @@ class OrderStore {
   struct IndexEntry {
     /// The low 16 bits of the head's position in words, which identify it within the region.
     std::uint16_t head_word = 0;
-    /// The first bytes of the OrderId, so that a search reads few orders.
-    std::uint16_t id_prefix = 0;
+    /// The first byte of the OrderId, so that a search reads few orders.
+    std::uint8_t id_prefix = 0;
+    bool has_ids : 1 = false;
+    bool has_unindexed_ids : 1 = false;
   };
 
   /// An order that is being copied from the start of the log to its end.
@@ -61,14 +78,21 @@ class OrderStore {
 
   LogPosition get_head_position(std::size_t order_index) const;
   void load_orders(std::optional<LogPosition> end = {});
-  void index_order(LogPosition head_position, bool may_share_ids);
+  /// Returns false if the index is full. `has_stored_ids` is as in finish_order(), if it is known.
+  bool index_order(LogPosition head_position, std::optional<bool> has_stored_ids);
+  void rebuild_indexed_ids();
+  void step_check();
   std::size_t find_first_in_log() const;
   void release_unused_pages();
   bool step_compaction();
   bool copy_next_chunk();
 
   RecordLog log_;
+  IdBitmap* indexed_ids_ = nullptr;
   StaticVector<IndexEntry, kMaxStoredOrderCount> entries_;
+  std::size_t stored_bytes_ = 0;
+  /// The oldest orders that have not been checked since the last new one.
+  std::size_t unchecked_count_ = 0;
   std::optional<LogPosition> new_head_position_;
   std::optional<Relocation> relocation_;
   std::uint32_t load_count_ = 0;

@@ -1,23 +1,22 @@
 // The node's durable revocation state, with the orders that prove it, in kOrderRegion.
+//
+//   Predicate           True for an id that                              The node then
+//   is_revoked()        a stored or a refused order lists                refuses it
+//   is_excluded()       is revoked, or that a corrupt order has listed   refuses it
+//   may_have_lost_id()  a corrupt order has or may have listed           only exchanges orders
+//   may_be_revoked()    any of these may hold for; it reads no flash     asks one of the others
 #pragma once
 
-#include "core/epoch/id_checksum.h"
+#include "core/epoch/lost_id_tracker.h"
 #include "core/epoch/order.h"
 #include "core/epoch/order_store.h"
+#include "core/epoch/state_hasher.h"
 #include "core/epoch/unstored_state.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
 #include "core/storage/bloom_filter.h"
 
 namespace fieldmesh {
-
-struct RevocationState {
-  Epoch epoch{};
-  StateDigest digest{};
-  std::uint32_t revoked_count = 0;
-  std::uint32_t rotation_count = 0;
-  AssignmentState assignments;
-};
 
 enum class OrderOutcome : std::uint8_t {
   kApplied,     // Verified and durable; the state has changed.
@@ -47,9 +46,9 @@ class RevocationLog {
   /// could not be stored. The node must then hold no key, and only fetch orders.
   bool has_lost_orders() const { return has_lost_orders_; }
   /// The same, or the node has stopped waiting for a corrupt order that has not returned.
-  bool is_missing_orders() const { return has_lost_orders_ || has_lost_ids_ || has_awaited_ids_; }
+  bool is_missing_orders() const { return has_lost_orders_ || has_lost_ids_ || has_awaited_ids(); }
   /// True if `id` is revoked, or if the checksum proves that a corrupt order revokes it.
-  bool is_excluded(NodeId id) const { return is_revoked(id) || is_lost_id(id); }
+  bool is_excluded(NodeId id) const { return is_revoked(id) || tracker_.is_lost_id(id); }
   /// True if a corrupt order revokes `id` or may do so, like any id of a bucket that has lost
   /// several. The node exchanges orders with such an id, but no key, traffic or payload.
   bool may_have_lost_id(NodeId id) const;
@@ -61,7 +60,7 @@ class RevocationLog {
     return !is_refused(origin) && !is_refused(destination);
   }
   /// True if may_have_lost_id() can hold for an id that is not revoked.
-  bool has_suspected_ids() const;
+  bool has_suspected_ids() const { return has_lost_ids_ || tracker_.has_ambiguous_buckets(); }
   /// Increases whenever the orders are loaded again, because one is corrupt.
   std::uint32_t get_load_count() const { return load_count_; }
   /// Increases whenever get_state(), has_lost_orders() or is_revoked() changes.
@@ -72,7 +71,7 @@ class RevocationLog {
   /// orders can reach that floor without its ids, so the host must treat the node as restored.
   bool is_flash_outdated() const { return is_flash_outdated_; }
   /// Describes the ids of get_state().
-  const IdChecksum& get_id_checksum() const { return id_checksum_; }
+  const IdChecksum& get_id_checksum() const { return tracker_.get_id_checksum(); }
   /// Reports a state that another store proves the node to have had.
   void raise_floor(const StateFloor& floor, const IdChecksum& id_checksum);
   /// Reports a state of version 0.1.0, whose ids no checksum describes. The node has lost orders
@@ -80,11 +79,11 @@ class RevocationLog {
   /// that the proof needs.
   void await_state(const RevocationState& state);
   /// Covers the stored and the identified ids, and keeps the sums of the other incomplete buckets.
-  WideIdChecksum compute_wide_checksum() const;
+  WideIdChecksum compute_wide_checksum() const { return tracker_.compute_wide_checksum(); }
   /// Reports a result of compute_wide_checksum(). `is_abandoned` says that the node has had a key
   /// for its present state, and so has already stopped waiting for any id that is missing.
   void await_ids(const WideIdChecksum& checksum, bool is_abandoned);
-  bool has_awaited_ids() const { return has_awaited_ids_; }
+  bool has_awaited_ids() const { return tracker_.has_awaited_ids(); }
   /// Stops waiting for the corrupt orders, because `witness` lacks them too. Their known ids stay
   /// excluded. Does nothing if they may revoke `witness`, if the epoch would have fallen, or if the
   /// wide checksum lacks their ids.
@@ -92,10 +91,10 @@ class RevocationLog {
 
   /// Includes the first ids of verified orders that could not be stored.
   bool is_revoked(NodeId id) const;
-  /// True for every id that has been revoked since construction, even if its order is corrupt, and
-  /// for the false positives of BloomFilter. Does not read flash.
   bool may_be_revoked(NodeId id) const {
-    return filter_.may_contain_id(id) || unstored_.contains_id(id) || is_in_awaited_bucket(id);
+    const bool is_exact = IdBitmap::can_hold_id(id) && !has_lost_ids_;
+    return (is_exact ? indexed_ids_.contains_id(id) : filter_.may_contain_id(id)) ||
+           unstored_.contains_id(id) || tracker_.is_in_awaited_bucket(id);
   }
   /// Returns the smallest stored id above `after`. Start an enumeration with kNoNode.
   std::optional<NodeId> find_next_revoked(NodeId after) const;
@@ -109,8 +108,7 @@ class RevocationLog {
   bool may_have_missed_move(AssignmentTableId previous, NodeId controller,
                             NodeId provisioned_pump) const;
 
-  /// Returns the state that a single-chunk order would produce. It verifies and stores nothing,
-  /// but hashes every stored id.
+  /// Returns the state that a single-chunk order would produce. It verifies and stores nothing.
   RevocationState preview_state(const OrderHead& head) const;
   /// Returns the epoch of that state. It only searches for the order's own ids.
   Epoch preview_epoch(const OrderHead& head) const;
@@ -162,7 +160,10 @@ class RevocationLog {
   };
 
   void refresh_state();
-  RevocationState compute_state(const StoredOrder* new_order) const;
+  template <typename Visitor>
+  void visit_new_ids(const StoredOrder& order, Visitor visit) const;
+  /// Returns the state that `order` would produce, without its digest.
+  RevocationState count_state(const StoredOrder& order) const;
   bool is_stored_id(NodeId id) const;
   bool has_new_id(ByteView ids) const;
   bool is_known_redundant(const OrderHead& head) const;
@@ -173,21 +174,8 @@ class RevocationLog {
   bool would_hide_awaited_state(const StoredOrder& order, const RevocationState& next);
   Result search_verified_ids(ByteView ids);
   void summarize_id(NodeId id);
-  void set_state(const RevocationState& state);
-  bool is_in_awaited_bucket(NodeId id) const {
-    return has_awaited_ids_ && awaited_wide_checksum_.get_sum(id) != 0;
-  }
-  /// Returns the only id that the bucket of `id` has lost, or kNoNode.
-  NodeId get_identified_id(NodeId id) const {
-    return WideIdChecksum::decode_sum(awaited_wide_checksum_.get_sum(id));
-  }
-  bool is_in_ambiguous_bucket(NodeId id) const {
-    return is_in_awaited_bucket(id) && get_identified_id(id) == kNoNode;
-  }
-  bool is_lost_id(NodeId id) const;
-  bool has_sums_of_lost_ids() const;
-  bool includes_state(const RevocationState& state) const;
-  void identify_lost_ids();
+  /// Computes the digest of `state`, which the stored orders have.
+  void set_state(RevocationState state);
   void update_lost_orders();
   bool has_stored_all(const UnstoredState& unstored) const {
     return unstored.ids.empty() && unstored.floor.is_reached_by(summary_);
@@ -206,7 +194,10 @@ class RevocationLog {
   Crypto& crypto_;
   RootPublicKey root_key_;
   Observer& observer_;
+  IdBitmap indexed_ids_;
   OrderStore store_;
+  StateHasher hasher_;
+  LostIdTracker tracker_;
   std::uint32_t load_count_ = 0;  // The store's load count that state_ and filter_ reflect.
   RevocationState state_;
   std::uint32_t revision_ = 0;
@@ -215,12 +206,6 @@ class RevocationLog {
   BloomFilter filter_;         // Never cleared.
   StateFloor summary_;         // Describes state_ exactly.
   StateFloor floor_;
-  IdChecksum id_checksum_;
-  WideIdChecksum wide_checksum_;  // Of the stored ids.
-  IdChecksum awaited_checksum_;   // Zero in each bucket whose ids are all stored.
-  /// The same. If the only lost id of a bucket is identified, the sum covers only that id.
-  WideIdChecksum awaited_wide_checksum_;
-  bool has_awaited_ids_ = false;  // It has a sum that is not zero.
   bool is_loss_abandoned_ = false;
   bool is_flash_outdated_ = false;
   /// Only its epoch and digest are known.

@@ -5,10 +5,24 @@
 
 namespace fieldmesh {
 
-static_assert(OrderLayout(kMaxRevokedCount).get_chunk_size(1) == kMaxOrderChunkBytes,
+static_assert(OrderLayout(OrderLayout::kMaxWordCount).get_chunk_size(1) == kMaxOrderChunkBytes,
               "all chunks between the head and the last one must have the maximum size");
 
-NodeId decode_id(const EncodedId& id) { return Reader(id).read_node_id(); }
+namespace {
+
+std::size_t get_chunk_payload_bytes(OrderLayout layout, std::size_t chunk_index) {
+  return layout.get_chunk_size(chunk_index) + (chunk_index == 0 ? 0 : kHeadReferenceBytes);
+}
+
+}  // namespace
+
+std::size_t count_stored_bytes(OrderLayout layout) {
+  std::size_t total = 0;
+  for (std::size_t chunk_index = 0; chunk_index < layout.get_chunk_count(); ++chunk_index) {
+    total += get_record_bytes(get_chunk_payload_bytes(layout, chunk_index));
+  }
+  return total;
+}
 
 tl::expected<LogPosition, LogError> append_order_chunk(RecordLog& log,
                                                        std::optional<LogPosition> head_position,
@@ -38,21 +52,60 @@ OrderId StoredOrder::read_order_id() const {
 }
 
 EncodedId StoredOrder::read_id(std::size_t word_index) const {
+  if (header_.is_packed() && word_index >= OrderLayout::kPackedHeadIdCount) {
+    IdRun ids;
+    read_ids(word_index, ids);
+    return ids[0];
+  }
   EncodedId id;
   read_words(word_index, id);
   return id;
 }
 
 void StoredOrder::read_ids(std::size_t first_index, IdRun& ids) const {
-  ids.resize(std::min(get_layout().find_chunk_end(first_index), get_id_count()) - first_index);
-  read_words(first_index,
-             {reinterpret_cast<std::uint8_t*>(ids.begin()), ids.size() * sizeof(EncodedId)});
+  if (!header_.is_packed() || first_index < OrderLayout::kPackedHeadIdCount) {
+    ids.resize(std::min(get_layout().find_chunk_end(first_index), get_id_count()) - first_index);
+    return read_words(first_index, {reinterpret_cast<std::uint8_t*>(ids.begin()),
+                                    ids.size() * sizeof(EncodedId)});
+  }
+  // The second word of a chunk is the index of its first id, followed by its id count.
+  const auto key = encode_id(static_cast<std::uint32_t>(first_index << 8U | UINT8_MAX));
+  const auto chunk_first_index = read_packed_chunk(1, key, ids);
+  if (!chunk_first_index || first_index - *chunk_first_index >= ids.size())
+    return ids.assign(std::array<EncodedId, 1>{});  // is_intact() reports corruption.
+  const std::size_t skipped_count = first_index - *chunk_first_index;
+  std::shift_left(ids.begin(), ids.end(), static_cast<std::ptrdiff_t>(skipped_count));
+  ids.resize(std::min(ids.size() - skipped_count, get_id_count() - first_index));
 }
 
-/// The words are in one chunk.
-void StoredOrder::read_words(std::size_t first_index, MutableByteView output) const {
+std::optional<std::size_t> StoredOrder::read_packed_chunk(std::size_t word_offset,
+                                                          const EncodedId& key, IdRun& ids) const {
+  const auto get_first_word = [](std::size_t chunk_index) {
+    return OrderLayout::kPackedHeadIdCount + (chunk_index - 1) * OrderLayout::kChunkWordCount;
+  };
+  std::size_t low = 1;
+  for (std::size_t high = get_chunk_count(); low + 1 < high;) {
+    const std::size_t middle = (low + high) / 2;
+    if (get_first_word(middle) + word_offset >= header_.packed_word_count) return std::nullopt;
+    EncodedId word;
+    read_words(get_first_word(middle) + word_offset, word);
+    (word <= key ? low : high) = middle;
+  }
+  const std::size_t first_word = get_first_word(low);
+  const std::size_t size = (get_layout().find_chunk_end(first_word) - first_word) * kRevokedIdBytes;
+  if (size < kRiceHeaderBytes) return std::nullopt;
+  RiceHeader header;
+  read_words(first_word, header);
+  ByteBuffer<kMaxOrderChunkBytes> bits;
+  bits.resize(size - kRiceHeaderBytes);
+  read_words(first_word, bits, kRiceHeaderBytes);
+  return unpack_ids(header, bits, ids);
+}
+
+void StoredOrder::read_words(std::size_t first_index, MutableByteView output,
+                             std::size_t byte_offset) const {
   const OrderLayout layout = get_layout();
-  const std::size_t offset = layout.get_word_offset(first_index);
+  const std::size_t offset = layout.get_word_offset(first_index) + byte_offset;
   const std::size_t offset_from_end = layout.get_total_size() - offset;
   if (offset_from_end <= unwritten_suffix_.size()) {
     std::ranges::copy(unwritten_suffix_.last(offset_from_end).first(output.size()), output.begin());
@@ -67,6 +120,17 @@ void StoredOrder::read_words(std::size_t first_index, MutableByteView output) co
 
 std::size_t StoredOrder::find_upper_bound(const EncodedId& id, std::size_t low,
                                           std::size_t high) const {
+  constexpr std::size_t kHeadIdCount = OrderLayout::kPackedHeadIdCount;
+  if (header_.is_packed() && high > kHeadIdCount) {
+    if (low >= kHeadIdCount || read_id(kHeadIdCount - 1) <= id) {
+      IdRun ids;
+      const std::optional<std::size_t> first_index = read_packed_chunk(0, id, ids);
+      if (!first_index) return high;
+      const auto count = static_cast<std::size_t>(std::ranges::upper_bound(ids, id) - ids.begin());
+      return std::clamp(*first_index + count, low, high);
+    }
+    high = kHeadIdCount;
+  }
   while (low < high) {
     const std::size_t middle = (low + high) / 2;
     if (read_id(middle) <= id) {
@@ -79,6 +143,10 @@ std::size_t StoredOrder::find_upper_bound(const EncodedId& id, std::size_t low,
 }
 
 bool StoredOrder::contains_id(const EncodedId& id) const {
+  if (header_.is_packed() && read_id(OrderLayout::kPackedHeadIdCount - 1) < id) {
+    IdRun ids;
+    return read_packed_chunk(0, id, ids) && std::ranges::binary_search(ids, id);
+  }
   const std::size_t upper_bound = find_upper_bound(id);
   return upper_bound != 0 && read_id(upper_bound - 1) == id;
 }
@@ -148,14 +216,6 @@ bool StoredOrder::covers_order(const StoredOrder& other) const {
   return true;
 }
 
-std::size_t StoredOrder::count_stored_bytes() const {
-  std::size_t total = 0;
-  for (std::size_t chunk_index = 0; chunk_index < get_chunk_count(); ++chunk_index) {
-    total += get_record_bytes(get_payload_bytes(chunk_index));
-  }
-  return total;
-}
-
 LogPosition StoredOrder::get_end() const {
   const std::size_t last_index = get_chunk_count() - 1;
   return get_chunk_position(last_index) + get_record_bytes(get_payload_bytes(last_index));
@@ -182,7 +242,7 @@ bool StoredOrder::is_intact() const {
 }
 
 std::size_t StoredOrder::get_payload_bytes(std::size_t chunk_index) const {
-  return get_layout().get_chunk_size(chunk_index) + (chunk_index == 0 ? 0 : kHeadReferenceBytes);
+  return get_chunk_payload_bytes(get_layout(), chunk_index);
 }
 
 LogPosition StoredOrder::get_chunk_position(std::size_t chunk_index) const {

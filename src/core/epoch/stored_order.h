@@ -6,12 +6,6 @@
 
 namespace fieldmesh {
 
-/// A node id as orders hold it. It is big-endian, so it sorts like the id.
-using EncodedId = Bytes<kRevokedIdBytes>;
-NodeId decode_id(const EncodedId& id);
-/// Consecutive ids of one chunk.
-using IdRun = StaticVector<EncodedId, OrderLayout::kChunkWordCount>;
-
 /// The word indexes of the ids that an assignment table maps to one pump.
 struct AssignmentGroup {
   NodeId pump_id{};
@@ -22,6 +16,9 @@ struct AssignmentGroup {
 inline constexpr std::size_t kMaxChunkRecordBytes =
     get_record_bytes(kMaxOrderChunkBytes + kHeadReferenceBytes);
 inline constexpr std::size_t kChunksPerPage = kPageCapacityBytes / kMaxChunkRecordBytes;
+
+/// The total size of the records of an order with `layout`.
+std::size_t count_stored_bytes(OrderLayout layout);
 
 /// Appends one chunk of the order at `head_position`, or its head if that is nullopt. Returns the
 /// position of the head.
@@ -40,7 +37,7 @@ class StoredOrder {
   std::uint32_t get_rotation_count() const { return header_.rotation_count; }
   std::size_t get_id_count() const { return header_.id_count; }
   OrderId read_order_id() const;
-  /// The revoked ids are the first get_id_count() words.
+  /// The revoked ids are the first get_id_count() words. Use an IdReader for several of them.
   EncodedId read_id(std::size_t word_index) const;
   /// Reads the revoked ids from `first_index` to the end of its chunk.
   void read_ids(std::size_t first_index, IdRun& ids) const;
@@ -66,8 +63,7 @@ class StoredOrder {
   /// True if `other` adds nothing to this order.
   bool covers_order(const StoredOrder& other) const;
 
-  /// The total size of the order's records.
-  std::size_t count_stored_bytes() const;
+  std::size_t count_stored_bytes() const { return fieldmesh::count_stored_bytes(get_layout()); }
   LogPosition get_end() const;
   std::optional<OrderChunk> read_chunk(std::size_t chunk_index) const;
   bool is_intact() const;
@@ -75,7 +71,13 @@ class StoredOrder {
 
  private:
   OrderLayout get_layout() const { return header_.get_layout(); }
-  void read_words(std::size_t first_index, MutableByteView output) const;
+  /// Reads bytes of one chunk, starting `byte_offset` after the start of word `first_index`.
+  void read_words(std::size_t first_index, MutableByteView output,
+                  std::size_t byte_offset = 0) const;
+  /// Decodes the last packed chunk whose word `word_offset` is at most `key`, or else the first.
+  /// Returns the index of its first id, or nullopt if it is corrupt.
+  std::optional<std::size_t> read_packed_chunk(std::size_t word_offset, const EncodedId& key,
+                                               IdRun& ids) const;
   bool is_in_group(const AssignmentGroup& group, NodeId id) const;
   std::size_t get_payload_bytes(std::size_t chunk_index) const;
   LogPosition get_chunk_position(std::size_t chunk_index) const;

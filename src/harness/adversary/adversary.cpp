@@ -22,6 +22,12 @@ Adversary::Adversary(ScenarioRun& run)
           create_random(run.get_scenario().seed, RandomStream::kAdversary))) {
   knowledge_->has_attacks = std::ranges::any_of(
       run.get_scenario().events, [](const ScenarioEvent& event) { return !event.attacks.empty(); });
+  for (const ByteVector& order : run.get_past_revocations().get_orders()) {
+    std::ignore = knowledge_->public_orders.add_order(order);
+    knowledge_->signed_orders.push_back(order);
+  }
+  knowledge_->secrets.set_initial_log(knowledge_->public_orders.get_state(),
+                                      knowledge_->order_flash);
 }
 
 Adversary::~Adversary() = default;

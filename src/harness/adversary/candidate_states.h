@@ -14,6 +14,12 @@ struct NullObserver final : Observer {};
 
 class CandidateStates {
  public:
+  /// `flash` has the orders of `state`, with which every node starts.
+  void set_initial_log(const RevocationState& state, const MemoryFlash& flash) {
+    if (state.epoch == Epoch{0}) return;
+    logs_ = {{{state.epoch, state.digest}, flash}};
+    add_state(state);
+  }
   /// Adds the states that `order` produces from subsets of the earlier orders.
   void add_order(Crypto& crypto, const RootPublicKey& root_key, ByteView order);
   void add_state(const RevocationState& state) { digests_[state.epoch].insert(state.digest); }

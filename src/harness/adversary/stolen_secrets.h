@@ -34,6 +34,9 @@ class StolenSecrets {
   explicit StolenSecrets(Crypto& crypto) : crypto_(crypto) {}
 
   void add_identity(const Identity& identity) { identities_[identity.get_id()] = identity; }
+  void set_initial_log(const RevocationState& state, const MemoryFlash& flash) {
+    states_.set_initial_log(state, flash);
+  }
   void add_order(const RootPublicKey& root_key, ByteView order) {
     states_.add_order(crypto_, root_key, order);
   }

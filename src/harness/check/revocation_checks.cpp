@@ -80,7 +80,7 @@ void check_epoch_monotonic(const Evidence& evidence, ViolationList& violations) 
 
 void check_orders_authentic(const Evidence& evidence, ViolationList& violations) {
   std::set<NodeId> signed_ids;
-  std::uint32_t rotation_count = 0;
+  std::uint32_t rotation_count = evidence.run.get_past_revocations().get_id_count();
   std::uint32_t table_increment = 0;
   std::set<std::uint32_t> verified_lists;
   for (const HistoryEvent& event : evidence.events) {

@@ -47,6 +47,14 @@ Result<> MeshDirectory::write_identity(const Identity& identity) const {
                                {.mode = kSecretFileMode, .sync = false});
 }
 
+Result<> MeshDirectory::write_flash(NodeId id, MemoryFlash flash) const {
+  ByteVector image(kFlashPageCount * kFlashPageBytes);
+  flash.read_bytes(0, image);
+  return write_file_atomically(get_data_directory(id) / "flash.bin",
+                               std::string(image.begin(), image.end()),
+                               {.mode = kSecretFileMode, .sync = false});
+}
+
 Result<> MeshDirectory::save_snapshot(NodeId id) const {
   return copy_data_directory(get_data_directory(id), get_snapshot_directory(id));
 }

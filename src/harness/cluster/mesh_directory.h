@@ -3,6 +3,7 @@
 
 #include "client/protocol.h"
 #include "core/identity/identity.h"
+#include "flash/memory_flash.h"
 #include "host/file.h"
 #include "host/text.h"
 
@@ -27,6 +28,8 @@ class MeshDirectory {
   [[nodiscard]] Result<> create_directories() const;
   /// The file is durable only after sync_file_system().
   [[nodiscard]] Result<> write_identity(const Identity& identity) const;
+  /// The same for the flash image of a node that has not run yet.
+  [[nodiscard]] Result<> write_flash(NodeId id, MemoryFlash flash) const;
 
   /// The node must be stopped or paused.
   [[nodiscard]] Result<> save_snapshot(NodeId id) const;

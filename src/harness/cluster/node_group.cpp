@@ -1,5 +1,7 @@
 #include "harness/cluster/node_group.h"
 
+#include "daemon/data_directory.h"
+
 namespace fieldmesh::cluster {
 namespace {
 
@@ -29,7 +31,14 @@ Result<> NodeGroup::provision_nodes(const harness::ScenarioRun& run,
   disable_address_randomization();  // A scenario's keys follow from its seed.
   FIELDMESH_TRY(directory.create_directories());
   for (const NodeIndex node : nodes) {
-    FIELDMESH_TRY(directory.write_identity(run.issue_identity(node)));
+    const Identity identity = run.issue_identity(node);
+    FIELDMESH_TRY(directory.write_identity(identity));
+    const harness::PastRevocations& past = run.get_past_revocations();
+    if (past.get_id_count() == 0) continue;
+    // A daemon refuses a flash image without the manifest that names its owner.
+    FIELDMESH_TRY(daemon::DataDirectory::open_directory(
+        directory.get_data_directory(identity.get_id()), identity));
+    FIELDMESH_TRY(directory.write_flash(identity.get_id(), past.get_flash()));
   }
   return {};
 }

@@ -30,8 +30,14 @@ inline constexpr CpuTime kFlashReadCallCost = 4us;
 inline constexpr CpuTime kFlashReadByteCost = 500ns;
 /// A read of one revoked id, with the work of locating it.
 inline constexpr CpuTime kRevokedIdReadCost = 25us;
-/// Adding a newly revoked id to the filter and the checksums.
-inline constexpr CpuTime kNewIdCost = 7us;
+/// A read of the header of a chunk of packed ids, with the work of decoding a full chunk.
+inline constexpr CpuTime kPackedChunkReadCost = 450us;
+/// Adding a stored id to the filter and the checksums.
+inline constexpr CpuTime kLoadedIdCost = 7us;
+/// The same for a newly revoked id, with verifying, counting and indexing it.
+inline constexpr CpuTime kNewIdCost = 17us;
+/// Enumerating a revoked id for a hash chain.
+inline constexpr CpuTime kScannedIdCost = 1500ns;
 
 constexpr std::int64_t count_blocks(std::size_t byte_count, std::size_t block_bytes) {
   return static_cast<std::int64_t>((byte_count + block_bytes - 1) / block_bytes);
@@ -54,6 +60,7 @@ constexpr CpuTime get_hash_cost(std::size_t input_bytes, bool is_keyed) {
 
 constexpr CpuTime get_flash_read_cost(std::size_t byte_count) {
   if (byte_count == kRevokedIdBytes) return kRevokedIdReadCost;
+  if (byte_count == kRiceHeaderBytes) return kPackedChunkReadCost;
   return kFlashReadCallCost + kFlashReadByteCost * static_cast<std::int64_t>(byte_count);
 }
 

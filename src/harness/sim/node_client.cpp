@@ -132,6 +132,7 @@ void NodeClient::on_epoch_retired(Epoch epoch) {
 void NodeClient::on_revocation(NodeId id) {
   const bool is_consecutive = revoked_ids_ && revoked_at_ == cpu_.get_scenario_time();
   cpu_.charge_computation(kNewIdCost);
+  if (region_.get_world().run.get_past_revocations().contains_id(id)) return;
   revoked_at_ = cpu_.get_scenario_time();
   if (is_consecutive) return revoked_ids_->push_back(id);
   revoked_ids_ = std::make_shared<std::vector<NodeId>>(1, id);

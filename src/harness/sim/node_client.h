@@ -34,6 +34,12 @@ class NodeClient final : public Observer {
   void on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) override;
   void on_epoch_retired(Epoch epoch) override;
   void on_revocation(NodeId id) override;
+  void on_ids_loaded(std::size_t id_count) override {
+    cpu_.charge_computation(static_cast<int>(id_count) * kLoadedIdCost);
+  }
+  void on_ids_scanned(std::size_t id_count) override {
+    cpu_.charge_computation(static_cast<int>(id_count) * kScannedIdCost);
+  }
   void on_route_changed(bool is_reachable) override;
   void on_inbox_changed() override { has_unread_messages_ = true; }
   void on_message_settled(NodeId destination, MessageId id, MessageState state) override;

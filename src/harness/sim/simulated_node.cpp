@@ -1,6 +1,7 @@
 #include "harness/sim/simulated_node.h"
 
 #include "core/storage/page_map.h"
+#include "harness/adversary/candidate_states.h"
 #include "harness/random_streams.h"
 
 namespace fieldmesh::harness {
@@ -30,7 +31,10 @@ SimulatedNode::SimulatedNode(Region& region, NodeIndex index, LocalIndex local_i
       entropy_(random_.derive_stream(0)),
       drift_ppb_(static_cast<std::int32_t>(random_.draw_below(2 * radio::kMaxDriftPpb + 1)) -
                  radio::kMaxDriftPpb),
-      identity_(world_.run.issue_identity(index)) {}
+      identity_(world_.run.issue_identity(index)) {
+  const PastRevocations& past = world_.run.get_past_revocations();
+  if (past.get_id_count() != 0) disk_.restore_image({past.get_flash()}, /*tear_seed=*/0);
+}
 
 DropCounts SimulatedNode::get_drop_counts() const {
   DropCounts counts = is_running() ? firmware_->get_status().mesh.drop_counts : DropCounts{};
@@ -112,9 +116,10 @@ void SimulatedNode::replace_disk(DiskMode disk_mode) {
 void SimulatedNode::restate_revocations() {
   DiskImage image = disk_.capture_image();
   PageMap pages(image.flash);
-  const RevocationLog log(pages, region_.get_crypto(), identity_.root_key, client_);
+  NullObserver observer;
+  const RevocationLog log(pages, region_.get_crypto(), identity_.root_key, observer);
   for (auto id = log.find_next_revoked(kNoNode); id; id = log.find_next_revoked(*id)) {
-    client_.on_revocation(*id);
+    if (!world_.run.get_past_revocations().contains_id(*id)) client_.on_revocation(*id);
   }
 }
 

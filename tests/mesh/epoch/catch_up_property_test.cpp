@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "authority/order_ledger.h"
+#include "host/order_ids.h"
 #include "mesh/node_device.h"
 #include "radio/random.h"
 
@@ -26,7 +27,7 @@ ByteVector sign_ids(const TestMesh& mesh, const NodeIdSet& ids, std::uint32_t ro
 
 /// Disjoint id sets, as the authority's ledger keeps them. One in 12 takes several chunks.
 History draw_history(radio::Random& random, std::uint32_t order_count) {
-  std::uint32_t unused_count = kMaxRevokedCount;
+  std::uint32_t unused_count = kMaxOrderIdCount;
   std::vector<std::uint32_t> unused_ids(unused_count);
   std::iota(unused_ids.begin(), unused_ids.end(), kFirstRevokedId);
   History history(order_count);
@@ -72,9 +73,8 @@ class CatchUpTest : public testing::Test {
 
   void submit_order(NodeDevice& device, const ByteVector& order) {
     ASSERT_TRUE(device.get_node().submit_order(order));
-    const OrderHead head = parse_order(order).value();
-    for (std::uint32_t index = 0; index < head.id_count; ++index)
-      expected_ids.insert(read_revoked_id(order, head.get_layout(), index));
+    for (const NodeId id : list_order_ids({parse_order(order).value(), order}))
+      expected_ids.insert(id);
   }
 
   /// The floods of the submitted orders end before the heal, so only requests carry them.

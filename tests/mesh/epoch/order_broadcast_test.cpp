@@ -47,11 +47,12 @@ class OrderBroadcastTest : public testing::Test {
 };
 
 TEST_F(OrderBroadcastTest, RelaySendsEachChunkOnceAndLeafSendsNone) {
-  ASSERT_TRUE(pump.get_node().submit_order(sign_id_range(mesh.authority, 1000)));
+  const ByteVector order = sign_id_range(mesh.authority, 3800);
+  ASSERT_EQ(parse_order(order).value().chunk_count, 16U);
+  ASSERT_TRUE(pump.get_node().submit_order(order));
   mesh.run_for(2s);
-  expect_common_key(1000);
-  EXPECT_EQ(mesh.find_sent_frames(FrameType::kOrderBroadcast, relay.id).size(),
-            OrderLayout(1000).get_chunk_count());
+  expect_common_key(3800);
+  EXPECT_EQ(mesh.find_sent_frames(FrameType::kOrderBroadcast, relay.id).size(), 16U);
   EXPECT_TRUE(mesh.find_sent_frames(FrameType::kOrderBroadcast, leaf.id).empty());
 }
 

@@ -611,7 +611,7 @@ TEST_F(StateFloorTest, SubmittedOrderOfSeveralChunksIsRetried) {
 
 TEST_F(StateFloorTest, NodeHasNoKeyUntilItGetsARefusedLargeOrderAgain) {
   std::vector ids{thief.id};
-  while (ids.size() < 1000) ids.push_back(static_cast<NodeId>(100 + ids.size()));
+  while (ids.size() < 4000) ids.push_back(static_cast<NodeId>(100 + ids.size()));
   const ByteVector order = mesh.authority.sign_revocation(ids)->bytes;
   set_pump_writes_failing(true);
   ASSERT_FALSE(pump.get_node().submit_order(order));

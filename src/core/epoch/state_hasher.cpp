@@ -1,0 +1,96 @@
+#include "core/epoch/state_hasher.h"
+
+#include "core/epoch/id_reader.h"
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::string_view kStateLabel = "fieldmesh revocation state:";
+constexpr std::string_view kLeafLabel = "fieldmesh revocation leaf:";
+constexpr std::string_view kTreeLabel = "fieldmesh revocation tree:";
+constexpr std::string_view kAssignmentLabel = "fieldmesh assignment state:";
+
+static_assert(std::endian::native == std::endian::little, "a leaf hashes a block as bytes");
+
+template <typename Array>
+ByteView view_array_bytes(const Array& array) {
+  return {reinterpret_cast<const std::uint8_t*>(array.data()), sizeof(array)};
+}
+
+}  // namespace
+
+Digest extend_digest(Crypto& crypto, const Digest& chain, std::uint32_t rotation_count,
+                     std::span<const EncodedId> block) {
+  return crypto.compute_hash(
+      {to_bytes(kStateLabel), chain, encode_integer<3>(rotation_count), view_id_bytes(block)});
+}
+
+StateDigest StateHasher::compute_digest(const RevocationState& state,
+                                        const StoredOrder* new_order) const {
+  Digest digest;
+  if (state.revoked_count <= kMaxChainedIdCount) {
+    digest = compute_chain(state.rotation_count, new_order, {});
+  } else {
+    refresh_leaves();
+    digest = new_order != nullptr ? compute_root(state.rotation_count, preview_leaves(*new_order))
+                                  : compute_root(state.rotation_count, leaves_);
+  }
+  if (state.assignments.get_epoch_increment() != 0) {
+    digest = crypto_.compute_hash(
+        {to_bytes(kAssignmentLabel), digest, state.assignments.encode_state()});
+  }
+  return take_prefix<StateDigest>(digest);
+}
+
+Digest StateHasher::compute_chain(std::uint32_t rotation_count, const StoredOrder* new_order,
+                                  const EncodedId& after) const {
+  Digest chain{};
+  visit_stored_blocks(store_, new_order, after, [&](const IdBlock& block) {
+    observer_.on_ids_scanned(block.size());
+    chain = extend_digest(crypto_, chain, rotation_count, block);
+  });
+  return chain;
+}
+
+StateHasher::LeafHash StateHasher::hash_block(const IdBitmap::Block* block) const {
+  if (block == nullptr) return {};
+  return take_prefix<LeafHash>(
+      crypto_.compute_hash({to_bytes(kLeafLabel), view_array_bytes(*block)}));
+}
+
+void StateHasher::refresh_leaves() const {
+  for (std::size_t index = 0; index < kLeafCount; ++index) {
+    if (is_cached_[index]) continue;
+    leaves_[index] = index < IdBitmap::kBlockCount
+                         ? hash_block(store_.get_indexed_ids().find_block(index))
+                         : take_prefix<LeafHash>(compute_chain(0, nullptr, kLastIndexedId));
+    is_cached_[index] = true;
+  }
+}
+
+StateHasher::Leaves StateHasher::preview_leaves(const StoredOrder& new_order) const {
+  Leaves leaves = leaves_;
+  for (IdReader reader(new_order); reader.has_id();) {
+    const std::size_t index = get_leaf_index(decode_id(reader.peek_id()));
+    if (index == IdBitmap::kBlockCount) {
+      leaves[index] = take_prefix<LeafHash>(compute_chain(0, &new_order, kLastIndexedId));
+      break;
+    }
+    const IdBitmap::Block* stored = store_.get_indexed_ids().find_block(index);
+    IdBitmap::Block block = stored != nullptr ? *stored : IdBitmap::Block{};
+    for (; reader.has_id() && get_leaf_index(decode_id(reader.peek_id())) == index;
+         reader.skip_id()) {
+      IdBitmap::set_bit(block, decode_id(reader.peek_id()));
+    }
+    leaves[index] = hash_block(&block);
+  }
+  return leaves;
+}
+
+Digest StateHasher::compute_root(std::uint32_t rotation_count, const Leaves& leaves) const {
+  return crypto_.compute_hash(
+      {to_bytes(kTreeLabel), encode_integer<3>(rotation_count), view_array_bytes(leaves)});
+}
+
+}  // namespace fieldmesh

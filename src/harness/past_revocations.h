@@ -1,0 +1,36 @@
+// The state of a scenario's [history]. The run's events and checks leave out its ids, and count
+// them as rotations instead, because a list for each node would take gigabytes.
+#pragma once
+
+#include "authority/authority.h"
+#include "flash/memory_flash.h"
+#include "harness/field.h"
+
+namespace fieldmesh::harness {
+
+class PastRevocations {
+ public:
+  PastRevocations() = default;
+  /// Signs the orders with `authority`.
+  [[nodiscard]] static Result<PastRevocations> create(const Scenario& scenario, const Field& field,
+                                                      Authority& authority);
+
+  std::uint32_t get_id_count() const { return id_count_; }
+  bool contains_id(NodeId id) const {
+    const std::size_t index = to_underlying(id) - first_id_;
+    return index < is_revoked_.size() && is_revoked_[index];
+  }
+  /// The orders that no later one covers, oldest first.
+  const std::vector<ByteVector>& get_orders() const { return orders_; }
+  /// What each node starts with: those orders, and a key for their state.
+  const MemoryFlash& get_flash() const { return flash_; }
+
+ private:
+  std::uint32_t id_count_ = 0;
+  std::uint32_t first_id_ = 0;
+  std::vector<bool> is_revoked_;  // From `first_id_` on.
+  std::vector<ByteVector> orders_;
+  MemoryFlash flash_;
+};
+
+}  // namespace fieldmesh::harness
