@@ -58,6 +58,8 @@ Each mutation of the product ran against `RandomReadingTest` from seed 0, which 
 The first version of the test missed the page beyond the position in 1,000 seeds, and needed 989 for the revocation, because a later session repaired both. So it now restores
 an image from within a session, and ends some seeds with one last fault in a quiet mesh. The seeds above are from before the last changes of the product, which shift them.
 
+After the last change, 10,000 fresh seeds passed (200,000 to 209,999), and 1,000 of each of the two campaigns with fewer faults and stricter checks.
+
 ## Cost
 
 Paired runs against the commit before both redesigns, under the same radio model, with one seed each:
@@ -72,4 +74,4 @@ Paired runs against the commit before both redesigns, under the same radio model
 A steady reading has the same segment and receipt as before. A successor needs one more round trip, because settled and queued messages are two ranges.
 
 Two things that 0.3.0 did are gone. It counted the readings of a controller's earlier disks when the pump lost them; they are now `unverified`. It stamped settlements with the pump's time, so the earlier boots of a replacement disk stayed ordered at a pump
-whose backup precedes that disk.
+whose backup precedes that disk; send times did the same [after more than 8 restarts](wrapped-log-order.md).

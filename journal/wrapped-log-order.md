@@ -28,3 +28,7 @@ So the reading is either marked or discarded, and discarding would lose it.
 `RefillFromALogThatBeginsInAnOfflineBootIsOrdered`.
 
 **Since [range reconciliation](range-reconciliation.md).** The pump alone decides the order, from the inventory; disk ids are gone. `ReadingsOfADiskThatReturnsAfterLaterOnesAreUnordered` asserts the case without a fix.
+
+**Still open.** The controller remembers 8 series. After more restarts than that since a pump's last ordered reading, and once the log has evicted that reading, the readings of ended boots are
+`unordered` although no controller disk is lost. That concerns a backlog at the return from a long loan, and the refill of an old backup. Version 0.3.0 then compared send times, which relies on the pump's clock.
+A fix for loans would keep the last series of each pump; the record has no room for that. `KnownIssueBacklogIsUnorderedAfterALongLoanWithNineRestarts` expects the failure.

@@ -1,4 +1,6 @@
 // Which pump gets a controller's messages. Each test ends with the checks of R1 to R5.
+#include <gtest/gtest-spi.h>
+
 #include "transport/reading_fixture.h"
 
 namespace fieldmesh::test {
@@ -317,6 +319,22 @@ TEST_F(HolderTest, ReturnAfterALoanWithoutAClockOriginIsOrdered) {
   run_for(1h);
   EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
   EXPECT_EQ(controller.acknowledged.size(), 2001U);
+}
+
+// A known issue: see journal/wrapped-log-order.md.
+TEST_F(HolderTest, KnownIssueBacklogIsUnorderedAfterALongLoanWithNineRestarts) {
+  deliver_readings(1);
+  move_controller(borrower);
+  for (int boot_index = 0; boot_index < 9; ++boot_index) {
+    controller.restart_node();
+    deliver_readings(200);
+  }
+  queue_readings(2);
+  controller.restart_node();
+  move_controller(pump);
+  run_for(5min);
+  ASSERT_EQ(read_sorted_numbers(pump).size(), 3U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(controller.unordered, IsEmpty()), "unordered");
 }
 
 TEST_F(HolderTest, RevokedBorrowersReadingsAndNewOnesBothProgress) {
