@@ -98,14 +98,22 @@ void NodeSession::handle_greeting(const client::Greeting& greeting) {
     query.after = reads_.back().read.item.message.cursor;
     query.boot = reads_.back().read.boot;
   }
+  follow_inbox(query, greeting);
+  for (const auto& request : std::exchange(waiting_requests_, {})) request();
+}
+
+void NodeSession::follow_inbox(const client::InboxQuery& query, const client::Greeting& greeting) {
   client_.read_inbox(
       query,
       [this, boot = greeting.boot](const client::InboxItem& item) {
         report_observation(clock_.to_scenario_time(item.time), InboxRead{boot, item});
       },
       // The stream ends only on an error; a new connection resumes it.
-      [this](const auto&) { client_.disconnect(); });
-  for (const auto& request : std::exchange(waiting_requests_, {})) request();
+      [this, query, greeting](const auto& reply) {
+        if (!query.boot || get_error_code(reply) != "messages_missing") return client_.disconnect();
+        // An old disk lacks what was acknowledged since. The checks judge whether that is a loss.
+        follow_inbox({.after = query.after, .follow = true}, greeting);
+      });
 }
 
 void NodeSession::handle_event(const client::Event& event) {

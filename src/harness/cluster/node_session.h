@@ -49,6 +49,8 @@ class NodeSession {
   void handle_greeting(const client::Greeting& greeting);
   void handle_event(const client::Event& event);
   void handle_disconnection();
+  /// Reads the inbox from `query` on, and reports each item.
+  void follow_inbox(const client::InboxQuery& query, const client::Greeting& greeting);
   void verify_inbox();
   void await_unsettled_messages();
   void run_when_connected(std::function<void()> request);
