@@ -22,7 +22,7 @@ def is_in_period(interval: Event, send: Event) -> bool:
         start_s is not None
         and end_s is not None
         and start_s + SEND_TIME_TOLERANCE_S < send["t"] < end_s - SEND_TIME_TOLERANCE_S
-        and send["event"] == "send"
+        and "message_id" in send  # Without a reply, the time is that of the request.
     )
 
 
