@@ -20,4 +20,9 @@ cases would repeat a pump's whole history after an ordinary restore; it was not 
 
 **Test.** `test_restart_before_the_first_refill_skips_nothing`.
 
-**Resolved.** [Every start begins a range](cursor-range-at-every-start.md), and nothing is renumbered. `test_copy_before_the_first_refill_skips_nothing` passes. Readings that a released version has stored on a second disk keep the cursors that it gave them.
+**Resolved.** [Every start begins a range](cursor-range-at-every-start.md). `test_copy_before_the_first_refill_skips_nothing` passes.
+
+**Resolved for an upgrade.** When a controller first proves a loss that no recognised restore explains, and its last stored message precedes the first range, all later messages get a new range.
+Renumbering only the released version's rows was rejected: a client that has already skipped them holds a later cursor. `test_upgrade_before_the_first_refill_skips_nothing` passes.
+`test_refill_keeps_the_cursors_from_before_an_upgrade` had the same set-up and required the skip for cursor 10, which the lost disk may have issued; `test_cursors_from_before_an_upgrade_repeat_nothing` replaces it.
+A database that is also restored before the refill still skips. It looks like a backup from before that controller's first reading, and renumbering those would repeat a pump's whole history.

@@ -17,7 +17,7 @@ struct CursorRange {
   /// The range has the messages after this one, up to the next range.
   InboxCursor after{};
   std::uint64_t offset = 0;
-  /// Version 0.3.0 gave the messages of the range up to this one the previous offset at first.
+  /// The messages of the range up to this one had a lower offset until a refill.
   InboxCursor last_renumbered{};
 };
 

@@ -40,6 +40,11 @@ class DiskLossLog {
   /// The pump has queued a close for the valve of `controller` because of that.
   void report_closed_valve(NodeId controller) { closed_valve_ids_.insert(controller); }
 
+  /// True if a loss has been recorded or reported.
+  bool has_known_loss(const Database& database) const {
+    return is_replaced_ || load_disk_loss(database).has_value();
+  }
+
   /// Call it in the transaction of `batch`, before its ranges are written.
   void write_batch(Database& database, const PumpBatch& batch, WallTime now) const;
   /// Call it after each successful commit.

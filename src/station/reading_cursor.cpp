@@ -34,6 +34,29 @@ client::CursorRange choose_cursor_range(const client::CursorRanges& ranges, Inbo
           choose_cursor_offset(ranges.empty() ? 0 : ranges.back().offset, last_shared, now)};
 }
 
+std::optional<client::CursorRange> choose_renumbering_range(const Database& database,
+                                                            const client::CursorRanges& ranges,
+                                                            const std::set<NodeId>& sources,
+                                                            InboxCursor last_cursor, WallTime now) {
+  if (ranges.empty()) return std::nullopt;
+  // The disk was lost after the last stored message of each of them.
+  InboxCursor last_shared{};
+  for (const NodeId source : sources) {
+    last_shared = std::max(
+        {last_shared,
+         database.query_integer<InboxCursor>("SELECT max(cursor) FROM inbox WHERE source = ?",
+                                             source),
+         database.query_integer<InboxCursor>(
+             "SELECT max(last_cursor) FROM pruned_sources WHERE source IN (0, ?)", source)});
+  }
+  if (last_shared >= ranges.front().after) return std::nullopt;
+  // The first new cursor must exceed the old cursor of `last_cursor`.
+  const std::uint64_t message_count = to_underlying(last_cursor) - to_underlying(last_shared);
+  return client::CursorRange{last_shared,
+                             choose_cursor_range(ranges, last_cursor, now).offset + message_count,
+                             last_cursor};
+}
+
 void append_cursor_range(client::CursorRanges& ranges, const client::CursorRange& range) {
   std::erase_if(ranges, [&](const auto& earlier) { return earlier.after >= range.after; });
   ranges.push_back(range);
@@ -41,8 +64,8 @@ void append_cursor_range(client::CursorRanges& ranges, const client::CursorRange
 
 void insert_cursor_range(Database& database, const client::CursorRange& range) {
   database.execute_statement("DELETE FROM cursor_ranges WHERE after_cursor >= ?", range.after);
-  database.execute_statement("INSERT INTO cursor_ranges VALUES (?1, ?2, ?1)", range.after,
-                             range.offset);
+  database.execute_statement("INSERT INTO cursor_ranges VALUES (?1, ?2, max(?1, ?3))", range.after,
+                             range.offset, range.last_renumbered);
 }
 
 client::CursorRanges load_cursor_ranges(const Database& database) {

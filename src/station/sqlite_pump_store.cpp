@@ -74,6 +74,8 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   std::optional<CommandMark> next_mark;
   if (const auto mark = std::exchange(command_mark_, std::nullopt))
     try_store_access([&] { next_mark = add_batch_counts(database_, *mark, batch); });
+  if (!batch.refilling_ids.empty())
+    try_store_access([&] { renumber_reused_cursors(batch.refilling_ids); });
   std::optional<std::size_t> uncertain_count_before;
   try {
     if (std::ranges::any_of(batch.messages, is_reading)) check_available_space();
@@ -149,6 +151,14 @@ void SqlitePumpStore::start_cursor_range() {
   if (!try_store_access([&] { ranges = load_cursor_ranges(database_); })) return;
   pending_range_ = choose_cursor_range(ranges, last_cursor_, clock_.get_wall_time());
   std::ignore = commit_batch({});
+}
+
+void SqlitePumpStore::renumber_reused_cursors(const std::set<NodeId>& refilling_ids) {
+  if (disk_loss_log_.has_known_loss(database_)) return;
+  if (const auto range = choose_renumbering_range(database_, list_cursor_ranges(), refilling_ids,
+                                                  last_cursor_, clock_.get_wall_time())) {
+    pending_range_ = range;
+  }
 }
 
 client::CursorRanges SqlitePumpStore::list_cursor_ranges() const {

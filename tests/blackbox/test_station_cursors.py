@@ -358,7 +358,8 @@ def test_copy_before_the_first_refill_skips_nothing(local_mesh, station, tmp_pat
     assert [row[6] for row in rows] == ["new", "lost", "last"]
 
 
-def test_refill_keeps_the_cursors_from_before_an_upgrade(local_mesh, station):
+def test_upgrade_before_the_first_refill_skips_nothing(local_mesh, station):
+    """The lost disk had cursor 1, and the old version has stored 10 readings on the next one."""
     local_mesh.start_nodes(THIEF)
     station.deliver_readings(b"refilled", source=THIEF)
     for node_id in (RELAY, THIEF, PUMP):
@@ -368,8 +369,40 @@ def test_refill_keeps_the_cursors_from_before_an_upgrade(local_mesh, station):
     station.insert_old_readings(10)
     local_mesh.start_nodes(THIEF)
     station.deliver_readings(b"last", source=THIEF)
-    rows = parse_csv(station.run_command("export", "--after=10").stdout)
-    assert [row[6] for row in rows] == ["refilled", "last"]
+    rows = parse_csv(station.run_command("export").stdout)
+    assert [row[6] for row in rows[10:]] == ["refilled", "last"]
+    for cursor in (1, 10):
+        assert parse_csv(station.run_command("export", "--after", cursor).stdout) == rows
+
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    assert parse_csv(station.run_command("export", "--after", rows[4][0]).stdout) == rows[5:]
+
+
+@pytest.mark.parametrize("history", ["no loss", "restored directory", "rolled back"])
+def test_cursors_from_before_an_upgrade_repeat_nothing(local_mesh, station, tmp_path, history):
+    """The refilling controller is absent from the backup, or has a reading after the upgrade."""
+    station.insert_old_readings(10)
+    local_mesh.start_nodes(THIEF)
+    expected = ["saved"] * (history == "rolled back") + ["refilled", "last"]
+    if history == "rolled back":
+        station.deliver_readings(b"saved", source=THIEF)
+    station.run_command("backup", tmp_path / "backup")
+    local_mesh.stop_node(PUMP, signal.SIGTERM)
+    shutil.copy(station.directory / "station.db", tmp_path)
+    local_mesh.start_nodes(PUMP)
+    station.deliver_readings(b"refilled", source=THIEF)
+    if history == "restored directory":
+        restore_pump(station, tmp_path / "backup", history)
+    elif history == "rolled back":
+        local_mesh.stop_node(PUMP, signal.SIGTERM)
+        shutil.copy(tmp_path / "station.db", station.directory)
+        (station.directory / "station.mark").unlink()
+        local_mesh.start_nodes(PUMP)
+    station.deliver_readings(b"last", source=THIEF)
+    rows = parse_csv(station.run_command("export", "--after=9").stdout)
+    assert rows[0][0] == "10"
+    assert [row[6] for row in rows[1:]] == expected
 
 
 @pytest.mark.parametrize("history", ["restart", "restored directory", "abandoned copy"])
