@@ -11,7 +11,7 @@ stored id, and the Bloom filter passed most frames on to a search of every order
 | Question | Choice | Rejected, without a prototype |
 | --- | --- | --- |
 | Flash | Orders are Rice-coded, chunk by chunk: about 1 byte for each of 8,192 ids among 320,000. | One signed bitmap takes 45 KB. The log cannot hold two, and it would not cross 250 hops at 250 kbit/s in 60 s. |
-| Lookup | A bitmap of the first 319,488 ids in RAM. A Linux host allocates it at the first id, and touches only the blocks in use. | A Bloom filter of 8 KiB passes 63% of the ids. A local index in flash needs pages that do not exist, and its own recovery. |
+| Lookup | A bitmap of the first 319,488 ids in RAM. A Linux host allocates only the blocks in use; one untouched allocation of 39 KiB still became resident in the simulator. | A Bloom filter of 8 KiB passes 63% of the ids. A local index in flash needs pages that do not exist, and its own recovery. |
 | Digest | A tree of 65 cached leaves over that bitmap | A thief chooses the subset of the orders that a node sees, so it can solve for a collision of a sum of hashes. Multiplicative and lattice hashes cost milliseconds for each id at boot. |
 | Upgrade | States of up to 8,192 ids keep their hash chain, now read from RAM. | Stored keys and every pump's controller records are bound to it. Converting them needs the old state, which a corrupt order hides. |
 | Catch-up | An order of several chunks absorbs others of its size, 8 at a time. | Merging at every order makes a theft's order as slow as the history. Single revocations still merge only when the log requires it. |
@@ -32,7 +32,7 @@ them; I did not measure the changes apart.
 | Both | Last adoption on a strip of 3,000 nodes after 25,000 revocations, 4 rotations | refused | 1.12 to 1.15 s; 1.10 to 1.15 s without a history |
 | Packing | One order of 8,000 ids on that strip | not measured | 4.0 s |
 | Packing and merging | A line of 40 nodes at 250 kbit/s that missed 150 orders of 50 ids, 6 seeds | 61 to 97 s on the old model | 32 to 52 s |
-| Packing and merging | 681 nodes of that strip with empty disks fetch 25,000 ids of 120 orders after a heal | refused | 31.5 s, where the goal was 30 |
+| Packing and merging | 681 nodes of that strip with empty disks fetch 25,000 ids of 120 orders after a heal | refused | 22.4, 30.8 and 31.5 s for 3 seeds, where the goal was 30 |
 
 The image's RAM grew from 132 to 173 of 176 KiB. That is the price, and it leaves little for anything else.
 

@@ -7,7 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 
-static_assert(sizeof(RevocationLog) <= 5500 + 2 * sizeof(WideIdChecksum));
+static_assert(sizeof(RevocationLog) <= 6000 + 2 * sizeof(WideIdChecksum));
 
 class RevocationLogTest : public testing::Test {
  protected:

@@ -37,18 +37,17 @@ class IdBitmap {
   }
   /// Returns false if the set has `id` already.
   bool insert_id(NodeId id) {
-    const std::size_t block_index = get_block_index(id);
-    if (!is_used_[block_index]) {
-      is_used_[block_index] = true;
-      reset_block(block_index);
-    }
-    return set_bit((*blocks_)[block_index], id);
+    BlockSlot& block = blocks_[get_block_index(id)];
+    if (!block) create_block(block);
+    return set_bit(*block, id);
   }
-  void clear() { is_used_ = {}; }
+  void clear() {
+    for (BlockSlot& block : blocks_) block.reset();
+  }
 
   /// Returns null if the block has no id.
   const Block* find_block(std::size_t block_index) const {
-    return is_used_[block_index] ? &(*blocks_)[block_index] : nullptr;
+    return blocks_[block_index] ? &*blocks_[block_index] : nullptr;
   }
 
   /// Calls `visit` with the ids above `after` in ascending order, until it returns false.
@@ -72,23 +71,19 @@ class IdBitmap {
   }
 
  private:
-  using Blocks = std::array<Block, kBlockCount>;
+#ifdef __linux__
+  // A simulation has tens of thousands of nodes, so a host allocates only the blocks that have ids.
+  using BlockSlot = std::unique_ptr<Block>;
+  static void create_block(BlockSlot& block) { block = std::make_unique<Block>(); }
+#else
+  using BlockSlot = std::optional<Block>;
+  static void create_block(BlockSlot& block) { block.emplace(); }
+#endif
 
   static std::size_t get_word_index(NodeId id) { return to_underlying(id) % kBlockIdCount / 32; }
   static std::uint32_t get_mask(NodeId id) { return 1U << to_underlying(id) % 32; }
 
-  std::array<bool, kBlockCount> is_used_{};
-#ifdef __linux__
-  // A simulation has tens of thousands of nodes, so a host touches only the blocks that have ids.
-  void reset_block(std::size_t block_index) {
-    if (!blocks_) blocks_ = std::make_unique_for_overwrite<Blocks>();
-    (*blocks_)[block_index] = {};
-  }
-  std::unique_ptr<Blocks> blocks_;
-#else
-  void reset_block(std::size_t block_index) { (*blocks_)[block_index] = {}; }
-  std::optional<Blocks> blocks_{std::in_place};
-#endif
+  std::array<BlockSlot, kBlockCount> blocks_;
 };
 
 }  // namespace fieldmesh
