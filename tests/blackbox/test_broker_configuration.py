@@ -6,9 +6,11 @@ import queue
 import re
 import signal
 import socket
+import time
 
 import pytest
 from conftest import REPOSITORY_ROOT
+from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
 from paho.mqtt.client import Client
 
@@ -105,6 +107,25 @@ def test_bridge_can_repeat_more_than_the_broker_leaves_unsaved():
     header = (REPOSITORY_ROOT / "src/station/service/publish_progress.h").read_text()
     interval_s = int(re.search(r"^autosave_interval (\d+)", settings, re.MULTILINE)[1])
     assert 0 < 2 * interval_s <= int(re.search(r"kBrokerWriteDelay\{(\d+)", header)[1])
+
+
+@mark_known_issue("each periodic save rewrites every queue, and holds up commands meanwhile")
+def test_periodic_save_does_not_rewrite_a_long_queue(station, broker):
+    reading_count = 10_000
+    station.insert_old_readings(reading_count)
+    disconnect_client(broker.connect_client("log")[0])
+    broker.start_bridge()
+    broker.wait_for_bridge(reading_count)
+    # The broker reloads its settings. Only the length of the interval differs.
+    path = broker.directory / "mosquitto.conf"
+    path.write_text(re.sub(r"(?m)^(autosave_interval) [1-9]\d*", r"\1 1", path.read_text()))
+    broker.process.send_signal(signal.SIGHUP)
+    state_path = broker.directory / "mosquitto.db"
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        if state_path.exists() and state_path.stat().st_size > 400 * reading_count:
+            raise KnownIssueError("the save has written the whole queue")
+        time.sleep(0.1)
 
 
 def test_only_the_bridge_sees_a_command(station, broker):
