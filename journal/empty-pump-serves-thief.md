@@ -41,3 +41,7 @@ revocation was signed and never submitted. An emptied pump that reaches only one
 
 **Test.** `tests/blackbox/test_outdated_pump.py` and `QuarantineTest`. The remaining case is the expected failure
 `test_empty_pump_refuses_a_thief_that_no_record_names`.
+
+**Narrowed.** [Every start now waits for witnesses](safe-start.md), so a rolled-back pump needs a whole quorum of thieves, and an emptied one with a site list needs
+a majority of its listed controllers. The first two rows of the table remain, and `status` then says that the revocations are unconfirmed. The expected failure is now
+`test_empty_pump_with_an_old_site_list_refuses_a_thief_with_an_empty_disk`.

@@ -39,3 +39,4 @@ which is now refused. With `authority recover` added after the restore, the scri
 `tests/blackbox/test_authority_recovery.py`. The site's name is the expected failure `test_copied_authority_revokes_the_current_device_of_a_site`.
 
 **Resolved.** The limit stays, but the operator can now see it. The authority file records when it was last changed, which a copy keeps whatever its file times, and each preview prints that date. `test_copy_shows_its_date_and_its_order_is_reported_as_changing_nothing` replaces the expected failure.
+An order whose 16 hashes do not reach back to the table in force now counts as a conflict if it would end one of its moves.

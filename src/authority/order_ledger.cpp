@@ -275,8 +275,12 @@ void OrderLedger::merge_order(const OrderHead& head, ByteView order) {
 }
 
 void OrderLedger::drop_diverged_table(AssignmentTableId table_in_force) {
-  if (assignments_.history.ancestry.has_diverged_from(table_in_force, assignments_.version))
+  const TableAncestry& ancestry = assignments_.history.ancestry;
+  if (ancestry.has_diverged_from(table_in_force, assignments_.version) ||
+      (table_in_force.version != 0 &&
+       ancestry.is_too_short_for(table_in_force, assignments_.version))) {
     assignments_ = {};
+  }
 }
 
 void OrderLedger::merge_revocation(const NodeIdSet& ids) {

@@ -47,8 +47,7 @@ void print_state(Output& output, std::string_view heading, const AuthorityState&
        {"remaining_id_count", ledger.count_remaining_ids()},
        {"assignments", encode_assignments(ledger.get_assignments().table)},
        {"rotation_count", ledger.get_rotation_count()},
-       {"epoch", ledger.get_epoch()},
-       {"changed_at", changed_at ? nlohmann::ordered_json(*changed_at) : nullptr}},
+       {"epoch", ledger.get_epoch()}},
       fmt::format("{}\n"
                   "  root key:       {}\n"
                   "  sites:          {}\n"

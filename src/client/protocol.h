@@ -150,10 +150,15 @@ inline constexpr std::string_view kMissingOrdersNotice =
 inline constexpr std::string_view kQuarantineNotice =
     "revocations unconfirmed: the pump's disk may predate an order, so it stores no reading and "
     "sends only closes. It waits for another pump or enough of its controllers, and for each "
-    "revocation that its identity or site list shows. If that does not end, submit an order from "
-    "`fieldmesh rotate --cumulative`, then run `fieldmesh confirm-restore`";
+    "revocation that its identity or site list shows. Repair the silent controllers. If that is "
+    "not possible, submit an order from `fieldmesh rotate --cumulative`, so that the pump has "
+    "every "
+    "revocation, and then end the wait with `fieldmesh confirm-restore`";
 /// An ordinary start ends its quarantine sooner.
 inline constexpr std::chrono::seconds kQuarantineAlarmDelay{5};
+/// Returns kQuarantineNotice with the number of witnesses, unless the pump does not wait or is
+/// within kQuarantineAlarmDelay of an ordinary start.
+std::optional<std::string> describe_quarantine(const Status& status);
 
 struct EpochEvent {
   Epoch epoch{};

@@ -18,6 +18,7 @@ ListedRecords convert_farm_records(nlohmann::ordered_json& document) {
   FarmRecords records{document.value("revoked_ids", std::set<NodeId>{})};
   for (const Site& site : document.at("sites").get<std::vector<Site>>()) {
     records.revoked_ids.insert(site.replaced_ids.begin(), site.replaced_ids.end());
+    if (site.is_spare) records.spare_ids.insert(site.id);
     if (site.role != Role::kController || site.is_spare) continue;
     records.provisioned_pumps[site.id] = site.pump_id;
     for (const NodeId id : site.replaced_ids) records.provisioned_pumps[id] = site.pump_id;

@@ -41,15 +41,21 @@ RevocationLog::Result submit_checked_order(NodeHost& host, ByteView order) {
   const std::uint16_t current_version = current->get_table_id().version;
   const AssignmentMap current_table = read_assignments(*current);
   const AssignmentMap table = read_assignments(submitted);
+  const TableAncestry ancestry = read_ancestry(submitted);
+  const bool may_end_unknown_move =
+      ancestry.is_too_short_for(current->get_table_id(), head->table_id.version) &&
+      !std::ranges::includes(table, current_table);
   const bool is_conflict =
       table != current_table &&
-      (head->table_id.version == current_version ||
-       read_ancestry(submitted).has_diverged_from(current->get_table_id(), head->table_id.version));
+      (head->table_id.version == current_version || may_end_unknown_move ||
+       ancestry.has_diverged_from(current->get_table_id(), head->table_id.version));
   if (is_conflict && !has_new_revocation(*node.find_revocation_log(), submitted)) {
-    throw RequestFailure("order_conflict",
-                         fmt::format("moves of version {} that its signer did not know are in "
-                                     "force, which the order would end. {}",
-                                     current_version, kOutdatedAuthorityAdvice));
+    throw RequestFailure(
+        "order_conflict",
+        fmt::format("moves of version {} that its signer {} are in "
+                    "force, which the order would end. {}",
+                    current_version, may_end_unknown_move ? "may not have known" : "did not know",
+                    kOutdatedAuthorityAdvice));
   }
   const RevocationLog::Result outcome = node.submit_order(order);
   // A later order of the same authority repeats the moves that are still in force.

@@ -27,6 +27,10 @@ bool TableAncestry::has_diverged_from(AssignmentTableId other, std::uint16_t ver
   return std::ranges::count(later_hashes, other.hash & kAncestorHashMask) == 0;
 }
 
+bool TableAncestry::is_too_short_for(AssignmentTableId other, std::uint16_t version) const {
+  return hashes.size() >= kMaxAncestorCount && other.version + hashes.size() < version;
+}
+
 void TableAncestry::append_words(std::vector<std::uint32_t>& words) const {
   if (hashes.empty()) return;
   words.insert(words.end(), {kAncestryGroupId, static_cast<std::uint32_t>(hashes.size())});

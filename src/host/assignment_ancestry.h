@@ -15,6 +15,8 @@ struct TableAncestry {
   /// True if this ancestry of a table of `version` reaches back to the version of `other`, and
   /// lacks that table.
   bool has_diverged_from(AssignmentTableId other, std::uint16_t version) const;
+  /// True if it has its full length, and still does not reach back to the version of `other`.
+  bool is_too_short_for(AssignmentTableId other, std::uint16_t version) const;
   /// Appends the group that follows the history in an order.
   void append_words(std::vector<std::uint32_t>& words) const;
 };

@@ -349,6 +349,7 @@ bool PumpTransport::screen_segment(NodeId origin, const UpHeader& header, ByteVi
   // A segment under a stored session may be a replay. The reject causes a handshake.
   const bool is_challenged = !has_handshake && quarantine_.try_reserve_challenge(origin);
   if (is_challenged) replies_.push_segment(origin, encode_reject(make_reject(segment)));
+  if (header.type == SegmentType::kPingReply) return true;
   // A close needs the controller's session and its valve's version.
   if (!header.is_message() && session != nullptr &&
       session->get_valve().get_sender().has_queued_close()) {

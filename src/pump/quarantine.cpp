@@ -150,6 +150,8 @@ void Quarantine::select_electorate() {
     }
   }
   std::erase_if(electorate_, is_excluded);
+  const auto is_spare = [this](NodeId id) { return records_.spare_ids.contains(id); };
+  if (!std::ranges::all_of(electorate_, is_spare)) std::erase_if(electorate_, is_spare);
   is_electorate_moved_ = electorate_.empty() && !has_started_empty_ && !is_restored_;
   if (!is_electorate_moved_) return;
   electorate_ = list_controllers_(/*includes_moved=*/true);

@@ -24,6 +24,8 @@ struct FarmRecords {
   std::set<NodeId> revoked_ids;
   /// The pump in the identity of each installed controller.
   std::map<NodeId, NodeId> provisioned_pumps;
+  /// A spare may have been switched on once, and be in storage again.
+  std::set<NodeId> spare_ids;
 };
 
 struct QuarantineStatus {

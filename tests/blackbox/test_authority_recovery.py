@@ -170,7 +170,7 @@ def test_moves_of_a_copied_authority_are_never_reported_as_applied(local_mesh, s
     assert local_mesh.get_status(1)["revoked_count"] == 1
 
 
-@pytest.mark.parametrize("table_count", [2, 17])
+@pytest.mark.parametrize("table_count", [2, 17, 25])
 def test_copied_authority_ends_no_move_that_it_does_not_know(
     local_mesh, run_json, run_on_node, submit_order, table_count
 ):

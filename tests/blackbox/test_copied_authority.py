@@ -1,6 +1,6 @@
 """An offline copy of an authority cannot know that it is outdated, and never claims otherwise."""
 
-import json
+import re
 import shutil
 
 from local_mesh import PUMP, RELAY, THIEF
@@ -10,8 +10,8 @@ def test_copy_shows_its_date_and_its_order_is_reported_as_changing_nothing(
     local_mesh, run_fieldmesh, run_on_node, tmp_path, monkeypatch
 ):
     def get_date(authority):
-        status = run_fieldmesh("authority", "status", "--json", "--authority", authority).stdout
-        return json.loads(status)["changed_at"]
+        status = run_fieldmesh("authority", "status", "--authority", authority).stdout
+        return re.search(r"last changed: +(\S+Z)", status)[1]
 
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("FIELDMESH_PASSPHRASE", "passphrase of the test network")

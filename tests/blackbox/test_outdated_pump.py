@@ -5,6 +5,7 @@ import os
 import shutil
 
 import pytest
+from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import LEAF, PUMP, RELAY, ROSTER, THIEF, wait_until
 
 
@@ -84,9 +85,10 @@ def test_pump_on_an_image_serves_no_thief_but_closes_its_valve(station, run_on_n
     stored_payloads = pump.read_inbox()
     thief.send_message(b"stolen")
     run_on_node(PUMP, "valve", "close", THIEF, "--wait")
-    run_on_node(PUMP, "valve", "open", THIEF, "--duration=1h")
     station.start_server()
-    wait_until(lambda: "restore_unconfirmed" in station.get_alarms())
+    assert "1 of 2" in wait_until(lambda: station.get_alarms().get("restore_unconfirmed"))
+    assert "only closes" in run_on_node(PUMP, "valve", "open", THIEF, "--duration=1h").stderr
+    run_on_node(PUMP, "ping", THIEF)
 
     assert "1 of 2; revocations unconfirmed" in run_on_node(PUMP, "status").stdout
     assert not thief.call_method("valve_state")["open"]
@@ -109,6 +111,28 @@ def test_empty_pump_without_a_site_list_serves_but_confirms_nothing(local_mesh, 
 
     local_mesh.start_nodes(RELAY)
     wait_until(lambda: local_mesh.get_status(PUMP)["revoked_count"] == 1)
+
+
+def test_spares_that_were_switched_on_once_are_not_waited_for(station):
+    station.mesh.start_nodes(LEAF, THIEF)
+    for node_id in (RELAY, LEAF, THIEF):
+        station.deliver_readings(b"first", source=node_id)
+    for node_id in (LEAF, THIEF):
+        station.update_site(node_id, spare=True)
+        station.mesh.stop_node(node_id)
+    station.mesh.stop_node(PUMP)
+    start_pump(station.mesh, sites=station.site_list_path)
+    station.deliver_readings(b"after the restart")
+
+
+@mark_known_issue("the thief looks like the first controller of a new farm")
+def test_empty_pump_with_an_old_site_list_refuses_a_thief_with_an_empty_disk(local_mesh):
+    pump = start_pump(local_mesh, sites=local_mesh.network / "identities/sites.json")
+    local_mesh.start_nodes(THIEF)
+    local_mesh.connect_client(THIEF).send_message(b"stolen")
+    wait_until(lambda: pump.read_inbox() or local_mesh.get_status(PUMP)["quarantined"])
+    if pump.read_inbox():
+        raise KnownIssueError("the pump has stored the reading of one of its three controllers")
 
 
 def test_new_pump_waits_for_the_revocations_before_its_issue(

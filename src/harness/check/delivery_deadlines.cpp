@@ -128,7 +128,7 @@ ScenarioTime DeliveryDeadlines::get_deadline(const MessageRecord& message) const
                                ? evidence_.truth.get_pump(message.source, phase.start)
                                : message.source;
     if (pump != message.get_pump() && is_overloaded(pump)) deadline = std::max(deadline, phase.end);
-    if (!phase.are_connected(message.get_controller(), pump)) {
+    if (!phase.can_exchange_messages(message.get_controller(), pump)) {
       outage_end = phase.end;
     } else if (insider != insider_end_times_[index].end()) {
       outage_end = insider->second;

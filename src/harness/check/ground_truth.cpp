@@ -1,11 +1,16 @@
 #include "harness/check/ground_truth.h"
 
 #include <algorithm>
+#include <map>
 
 #include "harness/check/topology.h"
+#include "pump/quarantine.h"
 
 namespace fieldmesh::harness {
 namespace {
+
+/// A restarted pump that is connected to its witnesses for this long must have heard them.
+constexpr Duration kConfirmationTime = 60s;
 
 Phase make_phase(const Field& field, const Topology& topology, ScenarioTime start,
                  const Step* step) {
@@ -47,6 +52,45 @@ GroundTruth::GroundTruth(const ScenarioRun& run)
     topology.apply_step(step);
     phases_.back().end = step.time;
     phases_.push_back(make_phase(field, topology, step.time, &step));
+  }
+  find_waiting_pumps();
+}
+
+bool GroundTruth::has_controller_quorum(const Phase& phase, NodeIndex pump) const {
+  std::size_t controller_count = 0;
+  std::size_t connected_count = 0;
+  for (NodeIndex node = 0; node < field_.get_node_count(); ++node) {
+    if (field_.is_pump(node) || !is_honest(node, phase.start) ||
+        get_pump(node, phase.start) != pump)
+      continue;
+    ++controller_count;
+    if (phase.are_connected(node, pump)) ++connected_count;
+  }
+  return connected_count >= std::min(Quarantine::kWitnessQuorum, controller_count / 2 + 1);
+}
+
+void GroundTruth::find_waiting_pumps() {
+  std::vector<NodeIndex> pumps;
+  for (NodeIndex node = 0; node < field_.get_node_count(); ++node) {
+    if (field_.is_pump(node)) pumps.push_back(node);
+  }
+  // By restarted pump, since when it has been connected to its witnesses.
+  std::map<NodeIndex, ScenarioTime> unconfirmed;
+  for (Phase& phase : phases_) {
+    std::erase_if(unconfirmed, [&](const auto& entry) {
+      return entry.second <= phase.start - kConfirmationTime;
+    });
+    for (const NodeIndex pump : pumps) {
+      if (phase.restarts_node(pump)) unconfirmed[pump] = kMaxTime;
+    }
+    for (auto& [pump, connected_at] : unconfirmed) {
+      const bool has_witness = std::ranges::any_of(pumps, [&, own = pump](NodeIndex other) {
+        return phase.are_connected(own, other) &&
+               (!unconfirmed.contains(other) || has_controller_quorum(phase, other));
+      });
+      connected_at = has_witness ? std::min(connected_at, phase.start) : kMaxTime;
+      if (!has_witness) phase.waiting_pumps.insert(pump);
+    }
   }
 }
 

@@ -26,10 +26,16 @@ struct Phase {
   const Step* step = nullptr;
   std::vector<Component> components;
   std::vector<Exposure> exposures;
+  /// The pumps that have restarted and are cut off from their witnesses (docs/lockout.md).
+  std::set<NodeIndex> waiting_pumps;
 
   bool is_active(NodeIndex node) const { return components[node] != kInactive; }
   bool are_connected(NodeIndex first, NodeIndex second) const {
     return is_active(first) && components[first] == components[second];
+  }
+  bool can_exchange_messages(NodeIndex first, NodeIndex second) const {
+    return are_connected(first, second) && !waiting_pumps.contains(first) &&
+           !waiting_pumps.contains(second);
   }
   bool restarts_node(NodeIndex node) const;
 };
@@ -72,6 +78,11 @@ class GroundTruth {
   bool has_successor(NodeIndex pump) const;
 
  private:
+  /// True if 8 of the honest controllers of `pump`, or a majority, are connected to it.
+  bool has_controller_quorum(const Phase& phase, NodeIndex pump) const;
+  /// Sets Phase::waiting_pumps.
+  void find_waiting_pumps();
+
   const Field& field_;
   std::vector<const Step*> assignments_;
   std::vector<Phase> phases_;

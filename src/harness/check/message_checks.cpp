@@ -333,8 +333,8 @@ void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
         !truth.loses_disk_after(controller, message->send_time) &&
         !is_disconnected_since_theft(truth, *message, *pump);
     const bool is_backfill_over =
-        last_phase.are_connected(controller, *pump) &&
-        last_phase.are_connected(controller, truth.get_final_pump(controller)) &&
+        last_phase.can_exchange_messages(controller, *pump) &&
+        last_phase.can_exchange_messages(controller, truth.get_final_pump(controller)) &&
         std::max(last_phase.start, last_refill_times[controller]) + kBackfillTimeout <
             evidence.end_time;
     if (!is_refill_over && !is_backfill_over) {

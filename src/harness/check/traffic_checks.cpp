@@ -29,7 +29,7 @@ bool is_outstanding(const Evidence& evidence, const MessageRecord& message) {
                                     ? evidence.truth.get_final_pump(message.source)
                                     : message.destination;
   return is_unsettled(message) &&
-         evidence.truth.get_phases().back().are_connected(message.source, destination) &&
+         evidence.truth.get_phases().back().can_exchange_messages(message.source, destination) &&
          !evidence.truth.loses_disk_after(message.source, message.send_time);
 }
 
@@ -82,7 +82,7 @@ bool is_refusal_permitted(const Evidence& evidence, const DeliveryDeadlines& dea
   const bool is_reading = message.kind == TrafficKind::kReading;
   const NodeIndex pump = is_reading ? evidence.truth.get_pump(controller, time) : message.source;
   if (has_stolen_end(evidence, message) || (!is_reading && is_table_outdated(evidence, message)) ||
-      !evidence.truth.get_phase(time).are_connected(controller, pump) ||
+      !evidence.truth.get_phase(time).can_exchange_messages(controller, pump) ||
       !evidence.truth.is_active_throughout(message.source, time, time + kMaxAnswerDelay)) {
     return true;
   }

@@ -55,10 +55,7 @@ Message check_orders(const Health& health) {
 }
 
 Message check_quarantine(const Health& health) {
-  if (!health.node || !health.node->is_quarantined) return std::nullopt;
-  if (!health.node->is_restored && health.node->uptime_s < client::kQuarantineAlarmDelay.count())
-    return std::nullopt;
-  return std::string(client::kQuarantineNotice);
+  return health.node ? client::describe_quarantine(*health.node) : std::nullopt;
 }
 
 Message check_disk_loss(const Health& health) {

@@ -95,6 +95,23 @@ TEST_P(SafeStartQuorumTest, ThievesBelowTheQuorumGetNothingStoredOrSent) {
     EXPECT_FALSE(thief->get_node().read_inbox({}));
 }
 
+// The pump has the files and frames of an honest farm whose other controllers are off.
+TEST_F(SafeStartTest, WholeQuorumOfThievesIsServedUntilOneHonestNodeIsHeard) {
+  create_farm(5);
+  isolate_pump_with_thieves(3);
+  pump.restart_node();
+  ASSERT_TRUE(controllers[0]->get_node().send_message(pump.id, to_bytes("stolen")));
+  mesh.run_for(60s);
+  EXPECT_EQ(count_stored_messages(), 6);
+
+  set_connected(4, true);
+  mesh.run_for(120s);
+  EXPECT_EQ(pump.get_status().state.revoked_count, 3);
+  std::ignore = controllers[0]->get_node().send_message(pump.id, to_bytes("stolen"));
+  mesh.run_for(120s);
+  EXPECT_EQ(count_stored_messages(), 6);
+}
+
 TEST_P(SafeStartQuorumTest, IdleQuorumEndsTheWaitWithoutTheOthers) {
   const auto [controller_count, required_count, has_single_neighbor] = GetParam();
   create_farm(controller_count, has_single_neighbor);
