@@ -30,7 +30,8 @@ revocation had split a sparse field. The checker now counts such a pump as cut o
 **Wrong guesses.**
 
 - An empty pump was meant to wait for a majority of its site list. A new farm is installed one controller at a time, and the first must work. So it waits only once a
-  controller claims an earlier session. A thief with an erased disk makes no such claim. After a restart, that thief is all that the pump has heard, and confirms it.
+  controller claims an earlier session. A thief with an erased disk makes no such claim. After a restart, that thief was all that the pump had heard, and
+  confirmed it. The file `station.unconfirmed` now keeps the status truthful, although the pump still serves.
 - An empty pump first counted as a witness once it had any neighbour. That neighbour can be the thief of the pump beside it.
 - Spares that had been switched on once counted as controllers, so four of them in storage stopped a farm of three.
 - A controller that a corrupt order may have revoked counted too, although the pump refuses it.

@@ -99,10 +99,8 @@ Result<std::optional<NodeId>> NodeConnection::find_device(const SelectorOptions&
 
 void NodeConnection::warn_about_quarantine() {
   const auto status = call_method<client::Status>(&client::NodeClient::get_status);
-  if (status && status->is_quarantined &&
-      (status->is_restored || status->uptime_s >= client::kQuarantineAlarmDelay.count())) {
-    fmt::print(stderr, "Warning: pump {}: {}\n", status->node, client::kQuarantineNotice);
-  }
+  if (const auto notice = status ? client::describe_quarantine(*status) : std::nullopt)
+    fmt::print(stderr, "Warning: pump {}: {}\n", status->node, *notice);
 }
 
 Error NodeConnection::convert_error(const client::RequestError& error) {

@@ -18,6 +18,7 @@ RestoreHandler::RestoreHandler(DataDirectory& directory, station::SqlitePumpStor
   if (is_replacement_pending_) store_.get_disk_loss_log().report_replacement();
   store_.start_cursor_range();
   node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records));
+  load_unconfirmed_marker();
   if (!is_replacement_pending_) return;
   node_.handle_restore();
   commands_.close_valves_in_doubt();
@@ -46,7 +47,25 @@ bool RestoreHandler::is_replacement_committed() const {
          (store_.has_written_controllers() || node_.list_controllers().empty());
 }
 
+std::filesystem::path RestoreHandler::get_unconfirmed_marker_path() const {
+  return directory_.get_database_path().replace_extension("unconfirmed");
+}
+
+void RestoreHandler::load_unconfirmed_marker() {
+  Quarantine& quarantine = node_.get_quarantine();
+  // A disk that refuses the marker also stores no controller.
+  if (quarantine.has_started_empty())
+    std::ignore = write_file_atomically(get_unconfirmed_marker_path(), "");
+  std::error_code ignored_error;
+  has_unconfirmed_marker_ = std::filesystem::exists(get_unconfirmed_marker_path(), ignored_error);
+  if (has_unconfirmed_marker_) quarantine.distrust_stored_controllers();
+}
+
 void RestoreHandler::run_timers() {
+  if (node_.get_quarantine().is_confirmed() && std::exchange(has_unconfirmed_marker_, false)) {
+    std::error_code ignored_error;
+    std::filesystem::remove(get_unconfirmed_marker_path(), ignored_error);
+  }
   if (is_replacement_pending_ && is_replacement_committed()) {
     // After a failure, the next start handles the restore again.
     if (directory_.is_new_copy()) std::ignore = directory_.mark_restore_handled();

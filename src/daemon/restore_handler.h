@@ -29,6 +29,9 @@ class RestoreHandler {
   Result<> detect_outdated_stores();
   bool lacks_marked_command() const;
   bool is_replacement_committed() const;
+  /// It exists from a start with an empty store until the first confirmation of the state.
+  std::filesystem::path get_unconfirmed_marker_path() const;
+  void load_unconfirmed_marker();
 
   DataDirectory& directory_;
   station::SqlitePumpStore& store_;
@@ -38,6 +41,7 @@ class RestoreHandler {
   /// The database is replaced, and what follows from that is not committed yet.
   bool is_replacement_pending_ = false;
   bool has_detected_restore_ = false;
+  bool has_unconfirmed_marker_ = false;
 };
 
 }  // namespace fieldmesh::daemon

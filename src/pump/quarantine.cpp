@@ -218,7 +218,13 @@ void Quarantine::evaluate_witnesses() {
                           witness_ids_.size() >= kWitnessQuorum || has_pump_witness();
   if (awaits_order || !has_quorum || (is_restored_ && !has_restore_quorum()))
     return publish_confirmation();
-  end_quarantine();
+  if (!distrusts_store_ || is_restored_ || has_started_empty_) return end_quarantine();
+  // The pump continues where its first boot stopped.
+  is_active_ = false;
+  has_started_empty_ = true;
+  select_electorate();
+  poll_at_ = {};
+  publish_confirmation();
 }
 
 /// A controller with nothing to send would otherwise stay silent for minutes.

@@ -64,6 +64,10 @@ class Quarantine {
   void set_summary_exchange(SummaryExchange& summaries) { summaries_ = &summaries; }
   /// Discards all witnesses. `is_restored` is true if the store is known to be a copy.
   void start_quarantine(bool is_restored, FarmRecords records = {});
+  /// An earlier boot has started empty, and none has confirmed its state since. So the controllers
+  /// in the store may all be thieves: their majority ends the wait, but confirms nothing.
+  void distrust_stored_controllers() { distrusts_store_ = true; }
+  bool has_started_empty() const { return has_started_empty_; }
   /// Confirms the state, also on the operator's word.
   void end_quarantine();
 
@@ -117,6 +121,7 @@ class Quarantine {
   bool has_started_empty_ = false;
   /// It has started empty, and a controller has shown that the farm is not new.
   bool has_lost_disk_ = false;
+  bool distrusts_store_ = false;
   /// A borrowed controller that has shown the loss of the disk. Its own pump can confirm instead.
   NodeId excluded_id_{};
   Instant started_at_{};

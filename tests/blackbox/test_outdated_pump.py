@@ -106,11 +106,19 @@ def test_empty_pump_without_a_site_list_serves_but_confirms_nothing(local_mesh, 
         local_mesh.stop_node(node_id)
     shutil.rmtree(local_mesh.get_data_directory(PUMP))
     local_mesh.start_nodes(PUMP, THIEF)
-    run_on_node(THIEF, "send", "stolen", "--wait")
-    assert "revocations unconfirmed" in run_on_node(PUMP, "status").stdout
+    for _ in range(2):
+        run_on_node(THIEF, "send", "stolen", "--wait")
+        assert "revocations unconfirmed" in run_on_node(PUMP, "status").stdout
+        local_mesh.stop_node(PUMP)
+        local_mesh.start_nodes(PUMP)
 
     local_mesh.start_nodes(RELAY)
     wait_until(lambda: local_mesh.get_status(PUMP)["revoked_count"] == 1)
+    run_on_node(RELAY, "send", "honest", "--wait")
+    run_on_node(PUMP, "confirm-restore")
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    wait_until(lambda: not local_mesh.get_status(PUMP)["revocations_unconfirmed"])
 
 
 def test_spares_that_were_switched_on_once_are_not_waited_for(station):

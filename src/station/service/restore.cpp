@@ -17,9 +17,9 @@ namespace fs = std::filesystem;
 
 /// The names of the files that the daemon, the station and a backup write begin with these.
 constexpr std::array kStoreFilePrefixes{
-    "anchor",           "flash.bin",       "http.token",   "mqtt.token", "node.json",
-    "node.sock",        "service.db",      "sites.backup", "station.db", "station.mark",
-    "station.replaced", "station.reserve", "uptime.json"};
+    "anchor",           "flash.bin",       "http.token",          "mqtt.token", "node.json",
+    "node.sock",        "service.db",      "sites.backup",        "station.db", "station.mark",
+    "station.replaced", "station.reserve", "station.unconfirmed", "uptime.json"};
 
 bool is_store_file(const fs::path& path) {
   return std::ranges::any_of(kStoreFilePrefixes, [name = path.filename().string()](auto prefix) {
