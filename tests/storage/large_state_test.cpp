@@ -141,6 +141,28 @@ TEST_F(LargeStateTest, MaintenanceFindsAnOldCorruptOrderAfterANewOne) {
   EXPECT_FALSE(node->log.has_lost_orders());
 }
 
+TEST_F(LargeStateTest, OrderWhoseCompactionFindsCorruptionCountsOnlyTheIntactIds) {
+  const Revocations oldest = draw_ids(100);
+  apply_order(oldest);
+  for (int count = 0; count < 3; ++count) apply_order(draw_ids(8000));
+  finish_maintenance(node->log);
+  corrupt_order(oldest);
+  const std::uint32_t load_count = node->log.get_load_count();
+  // Each order covers the previous one, and no maintenance runs, so one of them has to compact.
+  Revocations repeated = draw_ids(4000);
+  for (int count = 0; count < 100 && node->log.get_load_count() == load_count; ++count) {
+    repeated.merge_from(draw_ids(1));
+    ASSERT_EQ(node->log.add_order(repeated.sign_packed_order()), OrderOutcome::kApplied);
+    model.merge_from(repeated);
+  }
+  ASSERT_NE(node->log.get_load_count(), load_count);
+  EXPECT_EQ(node->log.get_state().revoked_count, model.ids.size() - oldest.ids.size());
+  EXPECT_TRUE(node->log.has_lost_orders());
+  ASSERT_EQ(node->receive_order(oldest.sign_packed_order()), OrderOutcome::kApplied);
+  EXPECT_TRUE(model.matches_state(node->log.get_state()));
+  EXPECT_FALSE(node->log.has_lost_orders());
+}
+
 class LargeStateLossTest : public LargeStateTest,
                            public testing::WithParamInterface<std::size_t> {};
 

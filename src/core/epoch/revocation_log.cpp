@@ -462,13 +462,16 @@ tl::expected<RevocationState, OrderError> RevocationLog::evaluate_order(const St
 
 RevocationLog::Result RevocationLog::add_verified_order(const OrderHead& head, ByteView bytes) {
   const StoredOrder order(head, bytes);
-  const auto next = evaluate_order(order);
+  auto next = evaluate_order(order);
   if (!next) return tl::unexpected(next.error());
   if (!is_worth_storing(head.id, order, *next)) return OrderOutcome::kRedundant;
+  const std::uint32_t load_count = load_count_;
   bool is_stored = begin_order(head);
   for (std::size_t chunk_index = 0; is_stored && chunk_index < head.chunk_count; ++chunk_index) {
     is_stored = store_.append_chunk(head.get_layout().get_chunk(bytes, chunk_index));
   }
+  // Making room may have dropped a corrupt order, whose ids `next` counts.
+  if (load_count_ != load_count) next = count_state(order);
   if (is_stored) return apply_order(order, *next);
   exclude_unstored_order(order, *next);
   return tl::unexpected(OrderError::kStorageFailure);
