@@ -61,7 +61,7 @@ A proof names two histories that give the deciding node the same input and need 
 | `unordered` once the log has evicted the pump's last series | A record of the last series. It is unsound for coverage, but sound for order, because boots do not overlap. | Fixed: `RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered` |
 | `unordered` after 8 boots and a wrapped log during a loan, without a lost disk | Keep the last series of each pump in that record, instead of the last 8. | Open |
 | An empty pump with a site list serves a thief that has erased its disk | Wait for a quorum of the listed controllers, and remember across a restart that none has confirmed. A new farm then needs that quorum, or one `confirm-restore`. | Open |
-| An outdated authority's order, over 16 tables ahead, ends moves and is `applied` | The node cannot know, but `submit` can say so, and name those moves. | Open |
+| An outdated authority's order, over 16 tables ahead, ends moves and is `applied` | The node cannot know, but `submit` can say so, and name those moves. | Fixed: `test_order_beyond_its_ancestry_names_the_moves_that_it_ends` |
 | A cursor from before a lost disk skips readings that an earlier release stored before the first refill | Give those rows a new range once a controller proves the loss. Readings then repeat instead. | Fixed: `test_upgrade_before_the_first_refill_skips_nothing`. Still open if that database is also restored before the refill. |
 | [The broker's save](broker-save-interval.md) holds up commands once in 30 minutes | Save only while the queues are short. | Open |
 

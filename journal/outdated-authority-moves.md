@@ -40,3 +40,6 @@ which is now refused. With `authority recover` added after the restore, the scri
 
 **Resolved.** The limit stays, but the operator can now see it. The authority file records when it was last changed, which a copy keeps whatever its file times, and each preview prints that date. `test_copy_shows_its_date_and_its_order_is_reported_as_changing_nothing` replaces the expected failure.
 An order whose 16 hashes do not reach back to the table in force now counts as a conflict if it would end one of its moves.
+
+**Resolved for a short ancestry.** The error names the ids of those moves, and says that the node cannot tell. A new revocation still takes effect at once, with the order's moves.
+Applying every such order with a warning was written first, and dropped, because it ends moves that a refusal keeps. The test is `test_order_beyond_its_ancestry_names_the_moves_that_it_ends`.

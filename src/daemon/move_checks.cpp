@@ -10,6 +10,8 @@ namespace {
 constexpr std::string_view kOutdatedAuthorityAdvice =
     "If the authority was restored or copied, run `fieldmesh authority recover`, and sign the "
     "order again";
+/// Keeps an error within one line of the local socket.
+constexpr std::size_t kMaxListedMoveCount = 1000;
 
 bool has_new_revocation(const RevocationLog& log, const StoredOrder& order) {
   return !std::ranges::all_of(list_order_ids(order), [&](NodeId id) { return log.is_revoked(id); });
@@ -26,6 +28,22 @@ bool is_in_force(const OrderHead& head, const StoredOrder& order, const Assignme
   };
   return std::ranges::includes(current_table, table) &&
          std::ranges::none_of(current_table, may_be_ended);
+}
+
+/// Names the ids whose moves in `current_table` are absent from `table`, or differ there.
+std::string describe_unverified_moves(const AssignmentMap& table,
+                                      const AssignmentMap& current_table) {
+  std::vector<NodeId> ids;
+  for (const auto& [id, pump_id] : current_table) {
+    const auto entry = table.find(id);
+    if (entry == table.end() || entry->second != pump_id) ids.push_back(id);
+  }
+  const auto listed = std::span(ids).first(std::min(ids.size(), kMaxListedMoveCount));
+  return fmt::format(
+      "The order ends or changes the moves of these ids: {}{}. It is too many tables ahead, so "
+      "this node cannot tell whether its signer knew them. ",
+      fmt::join(listed, ", "),
+      listed.size() < ids.size() ? fmt::format(" and {} more", ids.size() - listed.size()) : "");
 }
 
 }  // namespace
@@ -49,13 +67,16 @@ RevocationLog::Result submit_checked_order(NodeHost& host, ByteView order) {
       table != current_table &&
       (head->table_id.version == current_version || may_end_unknown_move ||
        ancestry.has_diverged_from(current->get_table_id(), head->table_id.version));
+  const std::string advice =
+      (may_end_unknown_move ? describe_unverified_moves(table, current_table) : "") +
+      std::string(kOutdatedAuthorityAdvice);
   if (is_conflict && !has_new_revocation(*node.find_revocation_log(), submitted)) {
     throw RequestFailure(
         "order_conflict",
-        fmt::format("moves of version {} that its signer {} are in "
-                    "force, which the order would end. {}",
+        fmt::format("moves of version {} that its signer {} are in force, which "
+                    "the order would end. {}",
                     current_version, may_end_unknown_move ? "may not have known" : "did not know",
-                    kOutdatedAuthorityAdvice));
+                    advice));
   }
   const RevocationLog::Result outcome = node.submit_order(order);
   // A later order of the same authority repeats the moves that are still in force.
@@ -69,7 +90,7 @@ RevocationLog::Result submit_checked_order(NodeHost& host, ByteView order) {
       fmt::format("the order's revocations are in force, but its moves, of version {}, {} those "
                   "of version {}. {}",
                   head->table_id.version, is_conflict ? "conflict with" : "are overridden by",
-                  current_version, kOutdatedAuthorityAdvice));
+                  current_version, advice));
 }
 
 }  // namespace fieldmesh::daemon

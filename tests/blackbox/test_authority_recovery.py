@@ -190,6 +190,25 @@ def test_copied_authority_ends_no_move_that_it_does_not_know(
     assert read_moves(local_mesh) == {3: 5, 4: 5}
 
 
+@pytest.mark.parametrize("has_revocation", [False, True])
+def test_order_beyond_its_ancestry_names_the_moves_that_it_ends(
+    local_mesh, run_json, submit_order, has_revocation
+):
+    submit_order("move 4 --to 5 --yes")
+    shutil.copytree("authority", "copy")
+    submit_order("move 3 --to 5 --yes")
+    for index in range(17):
+        run_json("move 2 --yes --authority copy --to", 1 if index % 2 else 5)
+    command = "replace 2 --with 9" if has_revocation else "move 2 --back"
+    result = submit_order(
+        f"{command} --yes --authority copy", expected_status=1 if has_revocation else 2
+    )
+    assert "the moves of these ids: 3. " in result.stderr
+    assert "cannot tell whether its signer knew them" in result.stderr
+    assert local_mesh.get_status(1)["revoked_count"] == has_revocation
+    assert (3 in read_moves(local_mesh)) != has_revocation
+
+
 def test_copied_authority_ends_no_repeated_move(local_mesh, run_json, submit_order):
     submit_order("move 3 --to 5 --yes")
     submit_order("move 3 --back --yes")
