@@ -3,7 +3,7 @@
 The case tests of 0.3.0 asserted inferences that no longer exist. Each must map to an invariant ([R1 to R5](../docs/transport.md#invariants),
 [V1 to V4](../docs/valves.md#invariants)) or a [limit](../docs/limits.md), and a changed fault test must be as strict as before.
 The verdicts are from a model review of the difference from `4c7dd4c`. It read the random tests in full, and mapped the deleted case tests by name and group.
-It only sampled the rewrite of `tests/audit/promise_check`.
+It only sampled the rewrite of `tests/audit/promise_check`; [a second review](#second-review) covers that.
 
 ## Mapping
 
@@ -53,3 +53,31 @@ The first mutation of the fail-safes removed only two, which cover an unnoticed 
 - A command at a pump that was not the owner may stay queued. The old test sent only closes there, and required an outcome.
 - In a queue of over 32 valve commands, the newest close stands for the earlier ones. Only `LongQueueOfClosesTakesFewRoundTripsAndDelaysNoOpen` is written for that, without faults.
 - Neither random test starts the pump's wait for witnesses. `SafeStartTest` and the simulator do.
+
+## Second review
+
+A second model review, by a reviewer who wrote none of the code, read the changes below and built nothing. It confirmed the three findings marked * on hand-written histories.
+It read the checks of `promise_check`, but only part of its fault injection. The fixes are proposals, and were not applied or tested.
+
+| Change | Verdict |
+| --- | --- |
+| A restarted pump without a quorum counts as cut off | It follows from the scenario's topology, never from the pump's status, and exempts only deadlines, refusals and the end of a refill. Looser in 5 and 6. |
+| Interference in the ground truth | The limit of 4 adjacent channels is as specified, and tested on both sides. Looser in 7. |
+| [The corrected model's tests](corrected-model.md#changed-tests) | Equal, within the model's 3 us and one timer tick. The RAM bound of `RevocationLog` rose with the stated cost. |
+| The cluster's client continues after `messages_missing` | On a kept disk, `acknowledged_stored` and `no_loss` still find an unread message that is lost. After a lost disk, they were already exempt. Looser in 8. |
+| `test_unread_valve_commands_are_kept` | Equal: all 400 records must survive. It now avoids the documented rule for over 32 queued commands. |
+| `promise_check` | The order of valve commands among messages is no longer promised. No check is unable to fail, but see 9. **Weaker in 1 to 4.** |
+
+| | Looser than it should be | Smallest fix |
+| --- | --- | --- |
+| 1* | `has_cause()` accepts any outcome if either end restarted, even 5 s before the request. A close may be `expired`, `cancelled` or `refused`. | For a close, let a restart explain only `unknown`. |
+| 2* | `may_end()` lets a pump's restart on a kept disk close a valve. The old `must_be_open()` forbade that, as the documentation does. | Count such a restart only if the open was not yet `applied`. |
+| 3* | `check_message_ids()` no longer covers valve commands, so an id may be reused after a restore. | Add the `command` of each `valve_request` that is no duplicate. |
+| 4 | `check_late_deliveries()` no longer covers valve commands. `check_revocation()` misses an open that was queued before the pump knew. | Add `valve_run` events. |
+| 5 | `has_controller_quorum()` counts only the pump's own controllers, although any 8 suffice. It also takes the 8 from the product's `kWitnessQuorum`. | Accept any 8 connected honest controllers, with the checker's own constant. |
+| 6 | A quorum that lasts under 60 s does not end the exemption; the measured confirmation takes at most 6.1 s. No test names `waiting_pumps`. | Lower `kConfirmationTime`, and test both sides of the quorum. |
+| 7 | `is_jammed()` ignores `duty` and `snr_db`: five channels at `duty = 0` cut every link. `stop_interference` gives all messages 120 s, even if no link was cut. | Count only sources that can block a frame. Remove the case from `get_allowance()`; an outage already gets 120 s. |
+| 8 | The client accepts a gap at any node and records nothing, so a false gap on a kept disk now passes. | Record the gap, and report `inbox_durable` unless the node has lost or corrupted a disk. |
+| 9 | `false_alarm` for coverage cannot fail after any pump's disk loss, which a `mixed` run has in its first episode. `coverage_holder` is also exempted by a later loss. | Count only pumps that the controller has had, and only losses before the answer. |
+
+The default run also shrank from 66 nodes and 240 s to 18 nodes and 60 s, for the older fault modes too.
