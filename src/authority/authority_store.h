@@ -46,7 +46,8 @@ struct AuthorityState {
   /// By controller, the pump that it was last assigned to, without later replacements of that pump.
   /// It lacks the controllers of an earlier file version or of a recovered site list.
   std::map<NodeId, NodeId> issued_pump_ids;
-  /// When a command last changed the state. A copy keeps it. Empty in a file of version 4 or earlier.
+  /// When a command last changed the state. A copy keeps it. Empty in a file of version 4 or
+  /// earlier.
   std::optional<CalendarTime> changed_at;
   /// The state comes from a backup, and may lack later changes.
   bool is_restored = false;

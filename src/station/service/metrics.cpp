@@ -47,7 +47,8 @@ void add_stored_counters(const Health& health, MetricWriter& writer) {
   // The disk may be an image, which no controller has revealed yet.
   if (health.node && health.node->is_quarantined && !health.node->is_restored) return;
   const ReadingLosses& losses = health.losses;
-  writer.add_metric("lost_messages_total", "Messages that could not be refilled.", losses.lost_count);
+  writer.add_metric("lost_messages_total", "Messages that could not be refilled.",
+                    losses.lost_count);
   writer.add_metric("recovered_messages_total", "Lost messages that have arrived after all.",
                     losses.recovered_count);
   if (!health.node) return;
