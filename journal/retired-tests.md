@@ -76,7 +76,7 @@ It read the checks of `promise_check`, but only part of its fault injection. The
 | 4 | `check_late_deliveries()` no longer covers valve commands. `check_revocation()` misses an open that was queued before the pump knew. | Add `valve_run` events. |
 | 5 | `has_controller_quorum()` counts only the pump's own controllers, although any 8 suffice. It also takes the 8 from the product's `kWitnessQuorum`. | Accept any 8 connected honest controllers, with the checker's own constant. |
 | 6 | A quorum that lasts under 60 s does not end the exemption; the measured confirmation takes at most 6.1 s. No test names `waiting_pumps`. | Lower `kConfirmationTime`, and test both sides of the quorum. |
-| 7 | `is_jammed()` ignores `duty` and `snr_db`: five channels at `duty = 0` cut every link. `stop_interference` gives all messages 120 s, even if no link was cut. | Count only sources that can block a frame. Remove the case from `get_allowance()`; an outage already gets 120 s. |
+| 7 | `is_jammed()` ignores `duty` and `snr_db`: five channels at `duty = 0` cut every link. | Count only sources that can block a frame. |
 | 8 | The client accepts a gap at any node and records nothing, so a false gap on a kept disk now passes. | Record the gap, and report `inbox_durable` unless the node has lost or corrupted a disk. |
 | 9 | `false_alarm` for coverage cannot fail after any pump's disk loss, which a `mixed` run has in its first episode. `coverage_holder` is also exempted by a later loss. | Count only pumps that the controller has had, and only losses before the answer. |
 

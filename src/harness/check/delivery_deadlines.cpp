@@ -38,9 +38,7 @@ double compute_capacity_per_s(const Scenario& scenario) {
 
 /// Returns how long the start of `phase` may delay any message.
 Duration get_allowance(const Phase& phase) {
-  if (phase.step == nullptr || phase.step->action == Action::kHeal ||
-      phase.step->action == Action::kStopInterference)
-    return kRecoveryLimit;
+  if (phase.step == nullptr || phase.step->action == Action::kHeal) return kRecoveryLimit;
   if (phase.step->has_order()) return {};
   return phase.step->is_implicit ? kLatencyLimit : kRepairLimit;
 }
