@@ -37,11 +37,13 @@ bool read_loss_account(Reader& reader, LegacyRecord& legacy) {
   return disk_id != 0;
 }
 
-/// The versions 4 to 7 added only evidence about lost disks.
-void skip_loss_evidence(Reader& reader, std::uint8_t version) {
+/// The versions 4 to 7 added only `is_revoked` and evidence about lost disks.
+void read_loss_evidence(Reader& reader, std::uint8_t version, LegacyRecord& legacy) {
   if (version >= 4) {
     skip_ranges(reader);
-    skip_bytes(reader, 3 + 3 * kLegacyTimeBytes);
+    skip_bytes(reader, 2);
+    legacy.is_revoked = reader.read_u8() != 0;
+    skip_bytes(reader, 3 * kLegacyTimeBytes);
     skip_ids(reader);
     skip_ids(reader);
   }
@@ -107,12 +109,15 @@ std::optional<LegacyRecord> parse_legacy_record(ByteView bytes) {
     legacy.unordered_ranges = read_legacy_ranges(reader);
     has_account = read_loss_account(reader, legacy);
   }
-  skip_loss_evidence(reader, version);
+  read_loss_evidence(reader, version, legacy);
   if (version == 0 || version > kLastLegacyVersion || !reader.is_complete()) return std::nullopt;
 
   legacy.stored_ranges.push_back({{position.stream, begin}, position.sequence});
   legacy.unordered_ranges.push_back(
       {{position.stream, std::max(begin, ordered_end)}, position.sequence});
+  legacy.last_received = record.readings.last_ordered;
+  if (position.sequence > std::max(begin, ordered_end))
+    legacy.last_received = {position.stream, SequenceNumber{to_underlying(position.sequence) - 1}};
   if (!has_account) legacy.accounted_ranges.push_back({{}, position.sequence});
   return legacy;
 }

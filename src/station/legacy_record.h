@@ -19,6 +19,10 @@ struct LegacyRecord {
   std::vector<LegacyRange> unordered_ranges;
   /// The sequence numbers of the controller's last disk that were stored or counted in a gap.
   std::vector<LegacyRange> accounted_ranges;
+  /// The last message that advanced the position.
+  MessageId last_received;
+  /// Unknown before version 4.
+  std::optional<bool> is_revoked;
 };
 
 /// Returns nullopt if `bytes` is malformed or has another version.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <set>
 
 #include "host/text.h"
@@ -57,7 +58,7 @@ struct InboxSample {
 class SourceMigration {
  public:
   SourceMigration(const Database& database, int version, NodeId source, const LegacyRecord& legacy)
-      : database_(database), version_(version), source_(source) {
+      : database_(database), version_(version), source_(source), legacy_(legacy) {
     add_ranges(stored_, legacy.stored_ranges);
     add_ranges(unordered_, legacy.unordered_ranges);
     for (const auto& [first, end] : legacy.accounted_ranges)
@@ -79,7 +80,11 @@ class SourceMigration {
     // A damaged page of the inbox must not keep the pump from starting.
     try_store_access([this] { recover_unrecorded_ranges(); });
     create_ranges();
-    try_store_access([&] { sample_inbox(max_sample_count); });
+    try_store_access([&] { remove_discarded_messages(is_pruned); });
+    try_store_access([&] {
+      sample_inbox(INT64_MAX, max_sample_count,
+                   [this](const InboxSample& sample) { record_sample(sample); });
+    });
     for (const auto& [id, range] : ranges_) {
       fmt::format_to(std::back_inserter(sql),
                      "INSERT INTO ranges VALUES ({},{},{},{},{},0,{},{},0);", source_,
@@ -118,6 +123,13 @@ class SourceMigration {
     return fetch_sample(row);
   }
 
+  /// Returns the cursor before the source's last kMaxLogMessageCount rows, or 0 if it has no more.
+  std::uint64_t find_cursor_before_tail() const {
+    return database_.query_integer<std::uint64_t>(
+        "SELECT cursor FROM inbox WHERE source = ? ORDER BY cursor DESC LIMIT 1 OFFSET ?", source_,
+        kMaxLogMessageCount);
+  }
+
   /// True if a stored span continues no other, and does not begin with `first_stored`.
   bool has_skip(MessageId first_stored) const {
     std::set ends{SequenceNumber{}};
@@ -137,10 +149,7 @@ class SourceMigration {
   void recover_unrecorded_ranges() {
     const std::optional<InboxSample> first = find_first_after(0);
     if (!first || first->sent_at != PumpTime{} || !has_skip(first->id)) return;
-    const auto after = database_.query_integer<std::uint64_t>(
-        "SELECT cursor FROM inbox WHERE source = ? ORDER BY cursor DESC LIMIT 1 OFFSET ?", source_,
-        kMaxLogMessageCount);
-    Query row = query_rows("AND cursor > ?2 ORDER BY cursor", after);
+    Query row = query_rows("AND cursor > ?2 ORDER BY cursor", find_cursor_before_tail());
     std::optional<InboxSample> sample = fetch_sample(row);
     if (sample && sample->sent_at != PumpTime{}) return;
     for (; sample; sample = fetch_sample(row)) {
@@ -157,6 +166,8 @@ class SourceMigration {
   }
 
   void create_ranges() {
+    ranges_.clear();
+    Spans migrated = accounted_;
     for (const auto& [stream, spans] : stored_) {
       Spans ordered = spans;
       remove_spans(ordered, unordered_[stream]);
@@ -164,9 +175,9 @@ class SourceMigration {
       remove_spans(unordered, ordered);
       insert_ranges(stream, ordered, RangeState::kStored);
       insert_ranges(stream, unordered, RangeState::kUnordered);
-      remove_spans(accounted_, spans);
+      remove_spans(migrated, spans);
     }
-    insert_ranges(kUnknownStream, accounted_, RangeState::kMigrated);
+    insert_ranges(kUnknownStream, migrated, RangeState::kMigrated);
   }
 
   ReadingRange* find_range(MessageId id) {
@@ -174,6 +185,58 @@ class SourceMigration {
     if (next == ranges_.begin()) return nullptr;
     ReadingRange& range = std::prev(next)->second;
     return range.first.stream == id.stream && id.sequence < range.end ? &range : nullptr;
+  }
+
+  /// True if LegacyRecord::last_received has no inbox row, and pruning cannot have deleted one.
+  bool is_last_message_discarded(bool is_pruned) {
+    const ReadingRange* const range = find_range(legacy_.last_received);
+    if (range == nullptr || !range->is_stored()) return false;
+    bool has_earlier_row = false;
+    std::size_t row_count = 0;
+    Query row = query_rows("ORDER BY cursor DESC LIMIT ?2", kMaxLogMessageCount);
+    for (; const auto sample = fetch_sample(row); ++row_count) {
+      if (sample->id == legacy_.last_received) return false;
+      // Other rows can be of a later backfill.
+      has_earlier_row |= range->state == RangeState::kStored
+                             ? sample->kind != MessageKind::kUnordered
+                             : find_range(sample->id) == range;
+    }
+    return has_earlier_row || (!is_pruned && row_count < kMaxLogMessageCount);
+  }
+
+  /// Versions up to 0.3.0 discarded the uncommitted messages of a controller at its revocation, but
+  /// committed the ranges that include them. Its ranges keep what the inbox or pruning accounts
+  /// for.
+  void remove_discarded_messages(bool is_pruned) {
+    if (!legacy_.is_revoked.value_or(true)) return;
+    const bool is_last_discarded = is_last_message_discarded(is_pruned);
+    // A backfill adds stored ranges to that of the open stream.
+    const bool may_lack_backfill =
+        legacy_.is_revoked.has_value() && legacy_.stored_ranges.size() > 1;
+    if (!is_last_discarded && !may_lack_backfill) return;
+
+    StreamSpans proven;
+    const std::uint64_t before_tail = find_cursor_before_tail();
+    sample_inbox(before_tail, kMaxLogMessageCount, [&](const InboxSample& sample) {
+      if (const ReadingRange* const range = find_range(sample.id))
+        add_span(proven[sample.id.stream], range->first.sequence, sample.id.sequence + 1);
+    });
+    Query row = query_rows("AND cursor > ?2 ORDER BY cursor", before_tail);
+    while (const auto sample = fetch_sample(row))
+      add_span(proven[sample->id.stream], sample->id.sequence, sample->id.sequence + 1);
+
+    for (const auto& [id, range] : ranges_) {
+      if (!is_pruned || !range.is_stored()) continue;
+      // Pruning accounts for the messages before the first proven one.
+      Spans unproven{{id.sequence, range.end}};
+      remove_spans(unproven, proven[id.stream]);
+      if (!unproven.contains(id.sequence)) continue;
+      const SequenceNumber end = unproven.at(id.sequence);
+      if (!is_last_discarded || end < range.end || find_range(legacy_.last_received) != &range)
+        add_span(proven[id.stream], id.sequence, end);
+    }
+    stored_ = std::move(proven);
+    create_ranges();
   }
 
   void record_sample(const InboxSample& sample) {
@@ -187,17 +250,18 @@ class SourceMigration {
     if (sample.id < first_kept.id) first_kept = sample;
   }
 
-  /// Bisects the source's rows for the ends of its ranges, newest first.
-  void sample_inbox(std::size_t max_sample_count) {
+  /// Bisects the source's rows through `last_cursor` for the ends of its ranges, newest first.
+  void sample_inbox(std::uint64_t last_cursor, std::size_t max_sample_count,
+                    const std::function<void(const InboxSample&)>& handle_sample) {
     std::vector<std::pair<InboxSample, InboxSample>> sections;
     const auto add_section = [&](const std::optional<InboxSample>& first,
                                  const std::optional<InboxSample>& last) {
       if (!first || !last) return;
-      record_sample(*first);
-      record_sample(*last);
+      handle_sample(*first);
+      handle_sample(*last);
       if (find_range(first->id) != find_range(last->id)) sections.emplace_back(*first, *last);
     };
-    add_section(find_first_after(0), find_last_through(INT64_MAX));
+    add_section(find_first_after(0), find_last_through(last_cursor));
     for (std::size_t count = 2; count < max_sample_count && !sections.empty(); count += 2) {
       const auto [first, last] = sections.back();
       sections.pop_back();
@@ -226,6 +290,7 @@ class SourceMigration {
   const Database& database_;
   int version_;
   NodeId source_;
+  const LegacyRecord& legacy_;
   StreamSpans stored_;
   StreamSpans unordered_;
   Spans accounted_;

@@ -2,6 +2,7 @@
 
 #include "core/transport/field_codec.h"
 #include "host/file.h"
+#include "pump/controller_record.h"
 #include "station/service/coverage_json.h"
 #include "station/service/reading_alarms.h"
 #include "station/station_fixture.h"
@@ -54,6 +55,36 @@ struct RangeMigrationTest : testing::Test, SqliteFixture {
     database->execute_statement("INSERT INTO controllers VALUES (7, ?)", record);
   }
 
+  /// Writes a record of version 4 without an open stream, as a former pump of the controller has.
+  void write_backfill_record(std::uint64_t series, std::uint32_t begin, std::uint32_t end,
+                             bool is_revoked) {
+    ByteBuffer<18> ranges;
+    Writer(ranges)
+        .write_u16(1)
+        .write_bytes(encode_message_id({make_stream(series), SequenceNumber{begin}}))
+        .write_u32(end);
+    ByteBuffer<500> record;
+    Writer(record)
+        .write_u8(4)
+        .write_bytes(Bytes<2 * sizeof(SymmetricKey) + 2 + 12 + 12 + 4 + 4>{})
+        .write_bytes(Bytes<5 + 12 + 8 + 1 + 3 + sizeof(StateDigest) + 9 + 28 + 10>{})
+        .write_bytes(ranges)
+        .write_bytes(Bytes<6>{});
+    ControllerRecord{}.clones.write_state(record);
+    Writer(record)
+        .write_bytes(Bytes<14>{})
+        .write_bytes(ranges)
+        .write_bytes(Bytes<34 + 4>{})
+        .write_u8(is_revoked ? 1 : 0)
+        .write_bytes(Bytes<15 + 4>{});
+    database->execute_statement("INSERT INTO controllers VALUES (7, ?)", record);
+  }
+
+  void prune_through(int cursor) {
+    database->execute_statement("UPDATE inbox_pruning SET last_pruned_cursor = ?", cursor);
+    database->execute_statement("DELETE FROM inbox WHERE cursor <= ?", cursor);
+  }
+
   void migrate_database() {
     database.reset();
     reopen_store();
@@ -88,6 +119,8 @@ TEST_F(RangeMigrationTest, StreamsBecomeRangesAndHolesRaiseNoAlarm) {
   close_stream(1, 10, 20, /*ordered_end=*/15);
   close_stream(2, 30, 35);  // It was reopened.
   open_stream(2, 30, 40);
+  insert_readings(1, 10, 20);
+  insert_readings(2, 30, 40);
   migrate_database();
   EXPECT_THAT(list_ranges(), ElementsAre("0:0-10 migrated", "0:20-30 migrated", "1:10-15 stored",
                                          "1:15-20 unordered", "2:30-40 stored"));
@@ -146,6 +179,59 @@ TEST_F(RangeMigrationTest, ReadingsThatWerePrunedAreNotComplete) {
     parts.emplace_back(interval.is_pruned, interval.get_count());
   EXPECT_THAT(parts, ElementsAre(std::pair(true, 10), std::pair(true, 5), std::pair(false, 5),
                                  std::pair(false, 10)));
+}
+
+TEST_F(RangeMigrationTest, ReadingsDiscardedAtARevocationAreNotComplete) {
+  insert_readings(1, 0, 100);
+  close_stream(1, 0, 100);
+  insert_readings(2, 100, 20'000);
+  open_stream(2, 100, 20'005);
+  migrate_database();
+  EXPECT_THAT(list_ranges(),
+              ElementsAre("0:20000-20005 migrated", "1:0-100 stored", "2:100-20000 stored"));
+  EXPECT_EQ(to_wall_time(list_stored_intervals().back().to), kStartTime + 19'999s);
+  EXPECT_EQ(query_gaps(*database, SiteIndex()).dump(), R"({"gaps":[],"uncounted_gaps":[]})");
+}
+
+TEST_F(RangeMigrationTest, DiscardedReadingsOfAClosedStreamAreNotComplete) {
+  insert_readings(1, 0, 10);
+  close_stream(1, 0, 10);
+  insert_readings(2, 10, 18);
+  close_stream(2, 10, 20);
+  open_stream(3, 20, 22);
+  prune_through(12);
+  migrate_database();
+  EXPECT_THAT(list_ranges(), ElementsAre("0:18-22 migrated", "1:0-10 stored", "2:10-18 stored"));
+}
+
+TEST_F(RangeMigrationTest, DiscardedFirstReadingsAreNotComplete) {
+  open_stream(1, 0, 3);
+  migrate_database();
+  EXPECT_THAT(list_ranges(), ElementsAre("0:0-3 migrated"));
+}
+
+TEST_F(RangeMigrationTest, DiscardedBackfillIsNotComplete) {
+  insert_readings(1, 0, 8);
+  write_backfill_record(1, 0, 10, /*is_revoked=*/true);
+  migrate_database();
+  EXPECT_THAT(list_ranges(), ElementsAre("1:0-8 unordered"));
+}
+
+// A backfilled valve report has no inbox row.
+TEST_F(RangeMigrationTest, BackfillOfAControllerThatIsNotRevokedKeepsItsRange) {
+  insert_readings(1, 0, 8);
+  write_backfill_record(1, 0, 10, /*is_revoked=*/false);
+  migrate_database();
+  EXPECT_THAT(list_ranges(), ElementsAre("1:0-10 unordered"));
+}
+
+// Without the range, the pump would store these readings again.
+TEST_F(RangeMigrationTest, PrunedLastReadingsKeepTheirRange) {
+  insert_readings(1, 0, 10);
+  open_stream(1, 0, 10);
+  prune_through(10);
+  migrate_database();
+  EXPECT_THAT(list_ranges(), ElementsAre("1:0-10 stored"));
 }
 
 TEST_F(RangeMigrationTest, MalformedRecordLeavesTheDatabaseUnchanged) {
