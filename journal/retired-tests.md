@@ -80,4 +80,6 @@ It read the checks of `promise_check`, but only part of its fault injection. The
 | 8 | The client accepts a gap at any node and records nothing, so a false gap on a kept disk now passes. | Record the gap, and report `inbox_durable` unless the node has lost or corrupted a disk. |
 | 9 | `false_alarm` for coverage cannot fail after any pump's disk loss, which a `mixed` run has in its first episode. `coverage_holder` is also exempted by a later loss. | Count only pumps that the controller has had, and only losses before the answer. |
 
-The default run also shrank from 66 nodes and 240 s to 18 nodes and 60 s, for the older fault modes too.
+1 to 4 and 9 have since been applied to `promise_check`, each with a history in `test_promise_check.py`. One part of 9 remains: a holder's
+loss after the answer still exempts `coverage_holder`, because the client may not have read the disk before it was lost. Only the new
+`mixed` run defaults to 18 nodes and 60 s; the others keep 66 nodes and 240 s.

@@ -219,6 +219,8 @@ INBOX_ENTRY = dict(t=21, event="valve_run", node=2, message_id="a")
 UNANSWERED = dict(t=50, event="valve_request", node=1, controller=2, action="close", request_id="e")
 OWN_REVOCATION = [REVOKE | {"nodes": [2]}, dict(t=25, event="revocation", node=2, revoked=[2])]
 CLOSED_BY = [create_report(33, OPEN, "applied", closed_by=name) for name in ("restart", "failsafe")]
+PUMP_START = RESTART | dict(t=31, disk="keep")
+EARLY_END = [OPENING | {"last_s": 23}, create_sample(24, 25)]
 CONTROLLER_BOOT = RESTART | dict(t=20.5, nodes=[2], disk="keep")
 LATER_CLOSE = create_request(42, "close", "d", node=4)
 LOST_CONTROLLER_DISK = [RESTART | dict(t=35, nodes=[2]), *RERUN, LATER_CLOSE]
@@ -254,6 +256,12 @@ LOST_CONTROLLER_DISK = [RESTART | dict(t=35, nodes=[2]), *RERUN, LATER_CLOSE]
         ([OPENING], [], {"valve_outcome"}),
         ([CLOSE_REPORT], [create_report(32, CLOSE, "expired")], {"valve_outcome"}),
         ([], [create_report(23, OPEN, "unknown")], {"valve_final"}),
+        ([CLOSE_REPORT], [PUMP_START, create_report(32, CLOSE, "cancelled")], {"valve_outcome"}),
+        ([CLOSE_REPORT], [PUMP_START, create_report(32, CLOSE, "refused")], {"valve_outcome"}),
+        ([OPENING], [*EARLY_END, PUMP_START | {"t": 23}], {"valve_open"}),
+        ([OPENING], [*EARLY_END, PUMP_START | {"t": 21.5}], set()),
+        ([], [OPEN | dict(t=19, request_id="z", action="cancel")], {"message_id"}),
+        ([], [INBOX_ENTRY | dict(node=3, source=1)], {"revoked_forwarded"}),
         ([], CLOSED_BY, {"valve_final"}),
         (
             [OPEN],
@@ -262,7 +270,7 @@ LOST_CONTROLLER_DISK = [RESTART | dict(t=35, nodes=[2]), *RERUN, LATER_CLOSE]
         ),
         ([OPEN], [OPEN | {"expiry_s": 0.5}], {"valve_closed"}),
         ([], OWN_REVOCATION, {"valve_closed"}),
-        ([OPENING], [OPENING | {"last_s": 23}, create_sample(24, 25)], {"valve_open"}),
+        ([OPENING], EARLY_END, {"valve_open"}),
         ([], [FINAL_REPORT | dict(t=25, reply_s=25, observed_s=20)], {"valve_position"}),
         ([FINAL_REPORT], [FINAL_REPORT | {"position": "open"}], {"valve_position"}),
         ([FINAL_REPORT], [FINAL_REPORT | {"position": "unknown"}], {"valve_position"}),
@@ -286,6 +294,7 @@ def create_coverage(state, time_s=8, is_final=False, **fields):
 
 
 BOTH_DISKS_LOST = RESTART | {"nodes": [1, 2]}
+UNVERIFIED_ALARM = create_coverage("unverified", alarm="readings_unverified")
 ROW = dict(controller=2, message=0, digest="aa", sent_s=1, received_s=2)
 EXPORT = dict(t=199, event="export", pumps=[1], backups=[], rows=[ROW])
 READER = dict(t=199, event="cursor_reader", node=1, has_boot=True, messages=[0])
@@ -308,10 +317,15 @@ READER = dict(t=199, event="cursor_reader", node=1, has_boot=True, messages=[0])
         ([], [create_coverage("pending", is_final=True)], {"R5", "coverage_stored"}),
         ([], [create_coverage("unverified", is_final=True, stream=None)], {"coverage_stored"}),
         ([], [create_coverage("elsewhere", holder=4)], {"coverage_holder"}),
-        ([], [create_coverage("unverified", alarm="readings_unverified")], {"false_alarm"}),
+        ([], [UNVERIFIED_ALARM], {"false_alarm"}),
         ([], [RESTART, create_coverage("unverified", is_final=True)], {"R5", "loss_reported"}),
         ([], [RESTART, create_coverage("missing", is_final=True, alarm="readings_lost")], {"R5"}),
         ([ACK], [ACK | {"receiver": 1}, MOVE, DELIVER | dict(t=15, node=4)], {"reading_copied"}),
+        (
+            [],
+            [RESTART | {"nodes": [3]}, READING_TO_THIEF | dict(node=4, t=4), UNVERIFIED_ALARM],
+            {"false_alarm"},
+        ),
         ([], [READER | {"messages": []}], {"cursor"}),
         ([], [EXPORT | {"rows": []}], {"export"}),
         ([], [EXPORT | {"rows": [ROW, ROW]}], {"export"}),

@@ -33,20 +33,24 @@ FAULT_RUNS = {
     "pumps": (PumpFaultRun, 2),
 }
 HEADER_RUN_NODE_COUNT = 7
+# The default node count, and the duration in seconds.
+MIXED_RUN_SIZE, DEFAULT_RUN_SIZE = (18, 60), (66, 240)
 
 
 async def record_history(options: argparse.Namespace) -> None:
     options.directory.mkdir(parents=True)
     generator = random.Random(options.seed)
     run_class, reading_interval_s = FAULT_RUNS[options.faults]
-    node_count = HEADER_RUN_NODE_COUNT if options.faults == "headers" else options.node_count
+    node_count, duration_s = MIXED_RUN_SIZE if options.faults == "mixed" else DEFAULT_RUN_SIZE
+    node_count, duration_s = options.node_count or node_count, options.duration_s or duration_s
+    node_count = HEADER_RUN_NODE_COUNT if options.faults == "headers" else node_count
     is_lattice = options.faults == "relays"
     positions = create_lattice() if is_lattice else create_strip(node_count, generator)
     with tempfile.TemporaryDirectory() as directory:
         mesh = ProcessMesh(options.bin_directory, Path(directory), positions, generator)
         try:
             await mesh.start_mesh(options.power, options.loop_disks)
-            run = run_class(mesh, generator, options.duration_s)
+            run = run_class(mesh, generator, duration_s)
             await run.run_faults(options.reading_interval_s or reading_interval_s)
         finally:
             mesh.recorder.write_history(options.directory / "history.jsonl")
@@ -74,9 +78,9 @@ def parse_options() -> argparse.Namespace:
     run.add_argument("directory", type=Path, help="output directory; must not exist")
     run.add_argument("--bin-directory", type=Path, default=Path("build/release/bin"))
     run.add_argument("--faults", choices=FAULT_RUNS, default="mixed")
-    run.add_argument("--node-count", type=int, default=18, help="not for relays and headers")
+    run.add_argument("--node-count", type=int, help="not for relays and headers")
     run.add_argument("--power", choices=("low", "always_on"), default="low")
-    run.add_argument("--duration-s", type=float, default=60)
+    run.add_argument("--duration-s", type=float, help="the default depends on --faults")
     run.add_argument("--reading-interval-s", type=float, help="the default depends on --faults")
     run.add_argument("--seed", type=int, default=1)
     run.add_argument(

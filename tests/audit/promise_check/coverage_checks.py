@@ -78,10 +78,14 @@ class CoverageChecker:
             yield Violation("false_alarm", "no disk was lost, and no node revoked", interval)
 
     def may_be_elsewhere(self, interval: Event, readings: list[Event]) -> bool:
-        """Without a holder, any other pump must get the readings at some time."""
-        pumps = {interval["holder"]} if interval["holder"] else self.history.pumps
-        return any(map(self.history.has_lost_disk, pumps - {interval["node"]})) or all(
-            any((pump, reading["message"]) in self.deliveries for pump in pumps)
+        """The holder gets each reading at some time, unless a disk is lost after its send.
+
+        A queued reading also has a holder, so that disk can be the controller's.
+        """
+        history, holder = self.history, interval["holder"]
+        return all(
+            (holder, reading["message"]) in self.deliveries
+            or any(history.has_lost_disk(node, reading["t"]) for node in (holder, reading["node"]))
             for reading in readings
         )
 
@@ -89,11 +93,14 @@ class CoverageChecker:
         return disk.read_times.get(reading["message"], math.inf) < context["request_s"]
 
     def may_have_loss(self, context: Event) -> bool:
+        """The controller, or a pump that it has had, has lost a disk or is revoked."""
         history, controller = self.history, context["controller"]
         stolen = history.get_conditions(context["t"]).stolen
+        pump = history.identity_pumps.get(controller, context["node"])
+        reading = {"kind": "reading", "node": controller, "destination": pump}
         return any(
             node in stolen or history.has_lost_disk(node, end_s=context["t"])
-            for node in (controller, *history.pumps)
+            for node in (controller, *history.list_destinations(reading, context["t"]))
         )
 
     def check_missing_count(

@@ -3,7 +3,7 @@
 import json
 import math
 from collections import defaultdict
-from itertools import takewhile
+from itertools import pairwise, takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -120,7 +120,12 @@ class History:
         return [f for f in faults if f["action"] == "restart" and start_s <= f["t"] <= end_s]
 
     def has_adopted(self, node: int, start_s: float, end_s: float) -> bool:
-        return any(e["node"] == node and start_s <= e["t"] <= end_s for e in self.by_type["epoch"])
+        """Returns whether the epoch of `node` changes between the times. A start repeats it."""
+        events = [event for event in self.by_type["epoch"] if event["node"] == node]
+        return any(
+            previous["epoch"] != event["epoch"] and start_s <= event["t"] <= end_s
+            for previous, event in pairwise(events)
+        )
 
     def list_destinations(self, send: Event, delivery_s: float) -> list[int]:
         """A reading may also reach each pump that its sender or its pump has been moved to."""

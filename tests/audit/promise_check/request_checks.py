@@ -18,11 +18,12 @@ def check_requests(history: History) -> Iterator[Violation]:
 def check_message_ids(history: History) -> Iterator[Violation]:
     """An id names one payload, even across restored backups."""
     used_ids: set[tuple[int, int, str]] = set()
-    for send in history.by_type["send"]:
-        if "message_id" in send:
-            key = send["node"], send["destination"], send["message_id"]
+    commands = [r for r in history.by_type["valve_request"] if r.get("duplicate") is False]
+    for event in history.by_type["send"] + commands:
+        if message_id := event.get("message_id") or event.get("command", "").partition("/")[2]:
+            key = event["node"], event.get("destination") or event["controller"], message_id
             if key in used_ids:
-                yield Violation("message_id", "the id already names another message", send)
+                yield Violation("message_id", "the id already names another message", event)
             used_ids.add(key)
     for delivery in history.by_type["deliver"]:
         sent_id = history.sends.get(delivery["message"], {}).get("message_id")

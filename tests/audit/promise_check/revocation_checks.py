@@ -60,10 +60,10 @@ def check_late_deliveries(
 ) -> Iterator[Violation]:
     """A revoked node stores nothing new once every running honest node on its side knows."""
     nodes = {event["node"] for event in history.by_type["epoch"]} - history.final.stolen
-    first_reads: dict[int, Event] = {}
-    for event in history.by_type["deliver"]:
+    first_reads: dict[object, Event] = {}
+    for event in history.by_type["deliver"] + history.by_type["valve_run"]:
         if event["node"] == revoked and event.get("source") not in history.final.stolen:
-            first_reads.setdefault(event["message"], event)
+            first_reads.setdefault(event.get("message", event.get("message_id")), event)
     for read in first_reads.values():
         if all(
             time_s > read["t"] or history.has_lost_disk(node, time_s, read["t"])

@@ -86,15 +86,18 @@ class ValveStateChecker:
     def has_cause(self, request: Event, outcome: Event) -> bool:
         """Returns whether a fault or another request explains an outcome other than `applied`."""
         state, start_s, end_s = outcome["state"], request["t"], outcome["reply_s"]
-        if self.is_disturbed(request["node"], start_s, end_s):
+        pump, is_close = request["node"], request["action"] == "close"
+        # A fault can leave a close without a result, but neither withdraws it nor lets it expire.
+        if (state == "unknown" or not is_close) and self.is_disturbed(pump, start_s, end_s):
             return True
         if state == "refused":
-            return is_misdirected(self.history, request)
+            is_moved = self.history.is_moved(self.valve.controller, pump, start_s, end_s)
+            return is_moved or is_misdirected(self.history, request)
         if state == "duplicate":
             attempts = [r for r in self.valve.requests if r["request_id"] == request["request_id"]]
             return len(attempts) > 1
         rivals = {rival["action"] for rival in self.list_rivals(request, end_s)}
-        if request["action"] == "close":
+        if is_close:
             return state == "cancelled" and "cancel" in rivals
         has_expired = end_s > start_s + request["expiry_s"] - EXPIRY_MARGIN_S
         return state in ("expired", "cancelled") and (
@@ -149,15 +152,23 @@ class ValveStateChecker:
         end_s = outcome["reply_s"] if outcome else math.inf
         return float(end_s + READ_LAG_S)
 
-    def is_disturbed(self, pump: int, start_s: float, end_s: float) -> bool:
-        """One end restarts, or learns of a move or a revocation of an end, between the times."""
+    def is_disturbed(
+        self, pump: int, start_s: float, end_s: float, ignores_pump_restart: bool = False
+    ) -> bool:
+        """One end restarts, or learns of a move or a revocation of an end, between the times.
+
+        With `ignores_pump_restart`, a pump that keeps its disk and its epoch disturbs nothing.
+        """
         history, ends = self.history, (pump, self.valve.controller)
         has_order = any(move["t"] <= end_s for move in history.moves)
         has_order |= not history.get_conditions(end_s).stolen.isdisjoint(ends)
         start_s -= FAULT_RECORD_LAG_S
         has_adopted = any(history.has_adopted(node, start_s, end_s + READ_LAG_S) for node in ends)
+        restarts = [f for node in ends for f in history.list_restarts(node, start_s, end_s)]
+        if ignores_pump_restart:
+            restarts = [f for f in restarts if pump not in f["nodes"] or f["disk"] != "keep"]
         return (
-            any(history.list_restarts(node, start_s, end_s) for node in ends)
+            bool(restarts)
             or (has_order and has_adopted)
             or history.is_moved(self.valve.controller, pump, start_s, end_s)
         )
@@ -165,12 +176,18 @@ class ValveStateChecker:
     def may_end(self, opening: Opening) -> bool:
         """Returns whether the duration, a later request or a fault explains the opening's end."""
         request, sample = opening.attempts[0], opening.sample
+        # A start withdraws an open without an outcome, and the pump then closes the valve.
+        command = self.valve.commands.get(request.get("command", ""), Command())
+        applied = command.find_report("applied")
+        is_confirmed = applied is not None and not self.history.list_restarts(
+            request["node"], request["t"], applied["reply_s"]
+        )
         return (
             opening.is_replaced
             or opening.end_s >= sample["t"] + sample["remaining_s"]
             or self.valve.controller in self.history.final.stolen
             or any(
-                self.is_disturbed(attempt["node"], request["t"], opening.end_s)
+                self.is_disturbed(attempt["node"], request["t"], opening.end_s, is_confirmed)
                 for attempt in opening.attempts
             )
             or any(
