@@ -84,6 +84,29 @@ Result<SignedOrder> Authority::sign_cumulative_rotation(
   return sign_order(ledger_.get_revoked_ids(), ledger_.get_assignments());
 }
 
+Result<std::vector<SignedOrder>> Authority::sign_cumulative_orders(
+    std::optional<std::uint32_t> rotation_count) {
+  std::vector<SignedOrder> orders;
+  if (ledger_.fits_in_one_order()) {
+    FIELDMESH_TRY_ASSIGN(orders.emplace_back(), sign_cumulative_rotation(rotation_count));
+    return orders;
+  }
+  const AssignmentRecord& assignments = ledger_.get_assignments();
+  FIELDMESH_TRY(check_order_size(assignments.table, assignments.order_ids));
+  for (const LiveOrder& live_order : ledger_.get_live_orders()) {
+    // A live order that was recovered from overlapping orders may exceed kMaxOrderIdCount.
+    for (NodeIdSet remaining_ids = live_order.ids; !remaining_ids.empty();) {
+      NodeIdSet ids;
+      while (!remaining_ids.empty() && ids.size() < kMaxOrderIdCount)
+        ids.insert(remaining_ids.extract(remaining_ids.begin()));
+      orders.push_back(sign_order(ids));
+    }
+  }
+  FIELDMESH_TRY(ledger_.record_rotation(rotation_count.value_or(ledger_.get_rotation_count() + 1)));
+  orders.push_back(sign_order(assignments.order_ids, assignments));
+  return orders;
+}
+
 Signature Authority::sign_message(ByteView message) const {
   Signature signature;
   crypto_sign_detached(signature.data(), nullptr, message.data(), message.size(),

@@ -57,6 +57,10 @@ class Authority final : private RootSigner {
   /// earlier orders.
   [[nodiscard]] Result<SignedOrder> sign_cumulative_rotation(
       std::optional<std::uint32_t> rotation_count = {});
+  /// As sign_cumulative_rotation() if the state fits in one order. Otherwise signs every live order
+  /// again, and then a rotation with the assignment table.
+  [[nodiscard]] Result<std::vector<SignedOrder>> sign_cumulative_orders(
+      std::optional<std::uint32_t> rotation_count = {});
 
  private:
   Signature sign_message(ByteView message) const override;

@@ -113,7 +113,8 @@ std::size_t count_packed_bytes(const NodeIdSet& ids) {
 
 NodeIdSet absorb_orders(const CompactionRequest& request) {
   MergedOrder merged(request);
-  if (request.others.size() >= OrderLedger::kMaxLiveOrderCount) {
+  // An order with a table replaces the previous one, so it does not lengthen a node's log.
+  if (!request.has_table && request.others.size() >= OrderLedger::kMaxLiveOrderCount) {
     merged.absorb_orders(kOverflowMergeCount);
   } else {
     fill_head(merged);

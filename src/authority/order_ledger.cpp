@@ -32,12 +32,19 @@ bool has_common_id(const NodeIdSet& left, const NodeIdSet& right) {
   return std::ranges::any_of(left, [&](NodeId id) { return right.contains(id); });
 }
 
+NodeIdSet subtract_ids(NodeIdSet ids, const NodeIdSet& excluded_ids) {
+  std::erase_if(ids, [&](NodeId id) { return excluded_ids.contains(id); });
+  return ids;
+}
+
 std::size_t get_id_count(const LiveOrder& order) { return order.ids.size(); }
 
 /// `ids` has all or none of the ids of `order`.
 bool is_covered_by(const LiveOrder& order, const NodeIdSet& ids) {
   return order.ids.empty() || ids.contains(*order.ids.begin());
 }
+
+}  // namespace
 
 Result<> check_order_size(const AssignmentMap& table, const NodeIdSet& ids) {
   const std::size_t word_count = ids.size() + encode_table_words(table).size();
@@ -47,8 +54,6 @@ Result<> check_order_size(const AssignmentMap& table, const NodeIdSet& ids) {
       "pumps, or move some controllers back",
       table.size(), ids.size(), word_count - OrderLayout::kMaxWordCount);
 }
-
-}  // namespace
 
 OrderLedger::OrderLedger(std::uint32_t rotation_count, const std::vector<NodeIdSet>& live_orders,
                          std::uint16_t token_index, AssignmentRecord assignments,
@@ -168,10 +173,17 @@ void OrderLedger::insert_live_order(const LiveOrder& order) {
 Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, const NodeIdSet& ids,
                                                   const NodeIdSet& redundant_ids) {
   OrderLedger next = *this;
-  NodeIdSet listed_ids;
-  if (!ids.empty()) {
-    FIELDMESH_TRY_ASSIGN(listed_ids, next.record_ids(ids, /*has_table=*/true));
+  // Every later table repeats these ids, so the order covers no multi-chunk order that it overlaps.
+  NodeIdSet recorded_ids = ids;
+  for (const LiveOrder& order : live_orders_) {
+    if (order.ids.size() > OrderLayout::kMaxSingleChunkIdCount)
+      recorded_ids = subtract_ids(std::move(recorded_ids), order.ids);
   }
+  NodeIdSet listed_ids;
+  if (!recorded_ids.empty()) {
+    FIELDMESH_TRY_ASSIGN(listed_ids, next.record_ids(recorded_ids, /*has_table=*/true));
+  }
+  listed_ids.insert(ids.begin(), ids.end());
   listed_ids.insert(assignments_.order_ids.begin(), assignments_.order_ids.end());
   FIELDMESH_TRY(check_order_size(table, listed_ids));
   if (table != assignments_.table || assignments_.skipped_version_count != 0) {
@@ -230,14 +242,16 @@ Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
   return {};
 }
 
+bool OrderLedger::fits_in_one_order() const {
+  return revoked_ids_.size() <= kMaxOrderIdCount &&
+         check_order_size(assignments_.table, revoked_ids_).has_value();
+}
+
 Result<> OrderLedger::record_cumulative_order() {
-  if (revoked_ids_.size() > kMaxOrderIdCount) {
-    return make_input_error(
-        "{} ids are revoked, and one order holds {}; submit the orders that `fieldmesh orders` "
-        "prints for an up-to-date node",
-        revoked_ids_.size(), kMaxOrderIdCount);
+  if (!fits_in_one_order()) {
+    return make_input_error("{} revoked ids and {} moves do not fit in one order",
+                            revoked_ids_.size(), assignments_.table.size());
   }
-  FIELDMESH_TRY(check_order_size(assignments_.table, revoked_ids_));
   if (!revoked_ids_.empty()) live_orders_ = {{revoked_ids_, count_packed_bytes(revoked_ids_)}};
   if (assignments_.version != 0) assignments_.order_ids = revoked_ids_;
   return {};
@@ -261,9 +275,13 @@ void OrderLedger::merge_order(const OrderHead& head, ByteView order) {
   const StoredOrder stored(head, order);
   const std::vector<NodeId> id_list = list_order_ids(stored);
   NodeIdSet ids(id_list.begin(), id_list.end());
-  // count_table_bytes() covers an order with a table.
-  merge_live_order(
-      ids, head.table_id.version == 0 ? stored.count_stored_bytes() : count_packed_bytes(ids));
+  if (head.table_id.version == 0) {
+    merge_live_order(ids, stored.count_stored_bytes());
+  } else {
+    // count_table_bytes() covers an order with a table, whose ids may be in several live orders.
+    const NodeIdSet new_ids = subtract_ids(ids, revoked_ids_);
+    merge_live_order(new_ids, count_packed_bytes(new_ids));
+  }
   rotation_count_ = std::max(rotation_count_, head.rotation_count);
   if (head.token) token_index_ = std::max(token_index_, head.token->index);
   if (head.table_id.version == 0 || head.table_id.version < assignments_.version) return;

@@ -42,6 +42,9 @@ struct LiveOrder {
   bool is_withdrawn = false;
 };
 
+/// Fails unless one order holds both `table` and `ids`.
+[[nodiscard]] Result<> check_order_size(const AssignmentMap& table, const NodeIdSet& ids);
+
 class OrderLedger {
  public:
   /// Well below a node's capacity, because a node that never receives a compacting order keeps
@@ -69,6 +72,8 @@ class OrderLedger {
   /// Returns a lower bound on the further ids that can be revoked. An id from kIndexedIdLimit on
   /// counts twice.
   std::size_t count_remaining_ids() const;
+  /// True if one order holds every revoked id and the assignment table.
+  bool fits_in_one_order() const;
 
   /// Returns the ids that the order must list: `ids`, and those of the orders that it replaces.
   /// Changes nothing on an error, or if all of `ids` are already revoked.

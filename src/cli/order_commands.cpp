@@ -87,7 +87,7 @@ Result<> issue_order(const SelectionOptions& options, AuthorityStore& store,
   state.ledger = authority.get_ledger();
   record_listed_ids(state, preview.listed_ids);
   FIELDMESH_TRY(store.save_state());
-  FIELDMESH_TRY(emit_order(output, order, state.ledger, options.order_file, json));
+  FIELDMESH_TRY(emit_orders(output, {&order, 1}, state.ledger, options.order_file, json));
   // An authority of version 1 may have certified a key twice. That must not delay a revocation.
   if (const Result<> checked = check_key_reuse(authority, state); !checked) {
     std::cerr << "WARNING: " << checked.error().message << ".\n";
@@ -134,7 +134,7 @@ Result<> run_rotate(const RotateOptions& options, Output& output) {
   AuthorityState& state = store.get_state();
   if (options.is_cumulative) {
     const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
-    FIELDMESH_TRY_ASSIGN(std::string preview, preview_cumulative_order(registry, state.ledger));
+    std::string preview = preview_cumulative_order(registry, state.ledger);
     if (state.is_restored) {
       preview += fmt::format(
           "\nThe order replaces only the orders that the restored backup knows. To include later "
@@ -144,14 +144,16 @@ Result<> run_rotate(const RotateOptions& options, Output& output) {
     if (!preview.empty()) FIELDMESH_TRY(confirm_order(state, preview, options.is_confirmed));
   }
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
-  FIELDMESH_TRY_ASSIGN(const SignedOrder order,
-                       options.is_cumulative
-                           ? authority.sign_cumulative_rotation(options.rotation_count)
-                           : authority.sign_rotation(options.rotation_count));
+  std::vector<SignedOrder> orders;
+  if (options.is_cumulative) {
+    FIELDMESH_TRY_ASSIGN(orders, authority.sign_cumulative_orders(options.rotation_count));
+  } else {
+    FIELDMESH_TRY_ASSIGN(orders.emplace_back(), authority.sign_rotation(options.rotation_count));
+  }
   state.ledger = authority.get_ledger();
   if (options.is_cumulative) record_listed_ids(state, state.ledger.get_revoked_ids());
   FIELDMESH_TRY(store.save_state());
-  return emit_order(output, order, state.ledger, options.order_file, {});
+  return emit_orders(output, orders, state.ledger, options.order_file, {});
 }
 
 void add_order_file_option(CLI::App& command, std::string& order_file) {

@@ -86,9 +86,7 @@ Result<OrderPreview> preview_order(const SiteRegistry& registry, const OrderLedg
   return OrderPreview{format_preview(registry, ledger, intent, listed_ids), listed_ids};
 }
 
-Result<std::string> preview_cumulative_order(const SiteRegistry& registry,
-                                             const OrderLedger& ledger) {
-  FIELDMESH_TRY(OrderLedger(ledger).record_cumulative_order());
+std::string preview_cumulative_order(const SiteRegistry& registry, const OrderLedger& ledger) {
   OrderIntent intent;
   if (ledger.get_assignments().version != 0) intent.table = ledger.get_assignments().table;
   return format_preview(registry, ledger, intent, ledger.get_revoked_ids());
@@ -131,21 +129,30 @@ Result<> check_order_file(const std::filesystem::path& order_file) {
   return {};
 }
 
-Result<> emit_order(Output& output, const SignedOrder& order, const OrderLedger& ledger,
-                    const std::filesystem::path& order_file, nlohmann::ordered_json json) {
-  const std::string line = format_credential(CredentialKind::kOrder, order.bytes);
-  json["order"] = line;
-  json["listed_ids"] = order.ids;
-  json["rotation_count"] = order.rotation_count;
+Result<> emit_orders(Output& output, std::span<const SignedOrder> orders, const OrderLedger& ledger,
+                     const std::filesystem::path& order_file, nlohmann::ordered_json json) {
+  std::vector<std::string> lines;
+  NodeIdSet listed_ids;
+  for (const SignedOrder& order : orders) {
+    lines.push_back(format_credential(CredentialKind::kOrder, order.bytes));
+    listed_ids.insert(order.ids.begin(), order.ids.end());
+  }
+  const std::string text = fmt::to_string(fmt::join(lines, "\n"));
+  json["order"] = text;
+  json["listed_ids"] = listed_ids;
+  json["rotation_count"] = orders.back().rotation_count;
   json["epoch"] = ledger.get_epoch();
   if (!output.is_json()) {
     std::cerr << fmt::format(
         "Signed the order for epoch {}. It takes effect with `fieldmesh submit` on any node.\n",
         to_underlying(ledger.get_epoch()));
+    if (orders.size() > 1)
+      std::cerr << fmt::format("It consists of {} orders, one per line; submit the whole text.\n",
+                               orders.size());
   }
-  output.print_result(json, line);
+  output.print_result(json, text);
   if (order_file.empty()) return {};
-  return write_file_atomically(order_file, line + '\n', {.overwrite = false});
+  return write_file_atomically(order_file, text + '\n', {.overwrite = false});
 }
 
 }  // namespace fieldmesh

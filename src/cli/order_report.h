@@ -25,9 +25,8 @@ struct OrderPreview {
 [[nodiscard]] Result<OrderPreview> preview_order(const SiteRegistry& registry,
                                                  const OrderLedger& ledger,
                                                  const OrderIntent& intent);
-/// Returns an empty text if the order only rotates the key. Fails if it would exceed a limit.
-[[nodiscard]] Result<std::string> preview_cumulative_order(const SiteRegistry& registry,
-                                                           const OrderLedger& ledger);
+/// Returns an empty text if the order only rotates the key.
+std::string preview_cumulative_order(const SiteRegistry& registry, const OrderLedger& ledger);
 [[nodiscard]] Result<SignedOrder> sign_intent(Authority& authority, const OrderIntent& intent);
 
 [[nodiscard]] Result<> report_dry_run(Output& output, const std::string& preview,
@@ -42,11 +41,11 @@ struct OrderPreview {
 /// directory. An empty `order_file` is valid.
 [[nodiscard]] Result<> check_order_file(const std::filesystem::path& order_file);
 
-/// Prints the order as the only line on stdout, or adds it to `json`, and writes it to
-/// `order_file` unless that is empty. `ledger` includes the order.
-[[nodiscard]] Result<> emit_order(Output& output, const SignedOrder& order,
-                                  const OrderLedger& ledger,
-                                  const std::filesystem::path& order_file,
-                                  nlohmann::ordered_json json);
+/// Prints `orders` as the only lines on stdout, or adds that text to `json`, and writes it to
+/// `order_file` unless that is empty. `ledger` includes the orders.
+[[nodiscard]] Result<> emit_orders(Output& output, std::span<const SignedOrder> orders,
+                                   const OrderLedger& ledger,
+                                   const std::filesystem::path& order_file,
+                                   nlohmann::ordered_json json);
 
 }  // namespace fieldmesh

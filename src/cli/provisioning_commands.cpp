@@ -240,7 +240,7 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
   record_listed_ids(state, preview.listed_ids, replacement.old_id);
   FIELDMESH_TRY(
       commit_and_export(store, authority, registry, changed_ids, options.output_directory));
-  return emit_order(output, order, state.ledger, {}, json);
+  return emit_orders(output, {&order, 1}, state.ledger, {}, json);
 }
 
 void add_export_options(CLI::App& command, ExportOptions& options) {

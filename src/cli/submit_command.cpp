@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "cli/commands.h"
 #include "cli/node_connection.h"
 #include "host/credential.h"
@@ -42,9 +44,42 @@ std::string describe_result(NodeId node, const client::SubmitResult& result) {
       node, state, replicas, result.rotation_count + 1);
 }
 
+/// Submits `orders` and waits for replicas of the resulting state. Retries a refused order after
+/// the others, which may compact the node's log.
+Result<client::SubmitResult> submit_orders(NodeConnection& connection,
+                                           const std::vector<ByteVector>& orders,
+                                           std::chrono::seconds timeout) {
+  bool is_applied = false;
+  std::vector<NodeId> newly_revoked;
+  std::optional<client::Timestamp> start_time;
+  std::deque<ByteView> pending_orders(orders.begin(), orders.end());
+  for (std::size_t refusal_count = 0;;) {
+    const ByteView order = pending_orders.front();
+    pending_orders.pop_front();
+    auto result = connection.call_method<client::SubmitResult>(
+        &client::NodeClient::submit_order, order, pending_orders.empty() ? timeout : 0s);
+    if (!result) {
+      if (result.error().kind != ErrorKind::kBadInput || ++refusal_count > pending_orders.size())
+        return result;
+      pending_orders.push_back(order);
+      continue;
+    }
+    refusal_count = 0;
+    is_applied |= result->is_applied;
+    std::ranges::copy(result->newly_revoked, std::back_inserter(newly_revoked));
+    if (!start_time) start_time = result->time;
+    if (!pending_orders.empty()) continue;
+    result->is_applied = is_applied;
+    result->newly_revoked = std::move(newly_revoked);
+    result->time = *start_time;
+    return result;
+  }
+}
+
 Result<> run_submit(const SubmitOptions& options, Output& output) {
-  FIELDMESH_TRY_ASSIGN(const ByteVector order, read_order(options.order));
-  if (order.size() > kMaxSubmittedBytes) {
+  FIELDMESH_TRY_ASSIGN(const std::vector<ByteVector> orders, read_orders(options.order));
+  for (const ByteVector& order : orders) {
+    if (order.size() <= kMaxSubmittedBytes) continue;
     return make_input_error("the order has {} bytes, and the limit is {}", order.size(),
                             kMaxSubmittedBytes);
   }
@@ -54,12 +89,17 @@ Result<> run_submit(const SubmitOptions& options, Output& output) {
   const std::chrono::seconds timeout =
       std::clamp(std::chrono::seconds{static_cast<int>(options.connection.timeout_s) - 1}, 1s,
                  client::kDefaultSubmitTimeout);
-  auto result = connection.call_method<client::SubmitResult>(&client::NodeClient::submit_order,
-                                                             order, timeout);
+  auto result = submit_orders(connection, orders, timeout);
   if (!result) {
-    result.error().message += result.error().kind == ErrorKind::kBadInput
-                                  ? "; the node refused it and stored nothing"
-                                  : "; submitting an order twice is safe";
+    if (orders.size() > 1) {
+      result.error().message += fmt::format(
+          "; the node may have stored others of the {} orders, and submitting them twice is safe",
+          orders.size());
+    } else {
+      result.error().message += result.error().kind == ErrorKind::kBadInput
+                                    ? "; the node refused it and stored nothing"
+                                    : "; submitting an order twice is safe";
+    }
     return tl::unexpected(result.error());
   }
   output.print_result(*result, describe_result(greeting.node, *result));

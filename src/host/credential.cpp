@@ -105,6 +105,20 @@ Result<ByteVector> read_order(const std::string& argument) {
   return parse_credential(CredentialKind::kOrder, text);
 }
 
+Result<std::vector<ByteVector>> read_orders(const std::string& argument) {
+  FIELDMESH_TRY_ASSIGN(const std::string text, read_credential_text(argument));
+  const std::string prefix = format_credential(CredentialKind::kOrder, {});
+  std::string_view remaining_text = trim_whitespace(text);
+  std::vector<ByteVector> orders;
+  while (orders.empty() || !remaining_text.empty()) {
+    const std::string_view order_text = remaining_text.substr(0, remaining_text.find(prefix, 1));
+    FIELDMESH_TRY_ASSIGN(orders.emplace_back(),
+                         parse_credential(CredentialKind::kOrder, order_text));
+    remaining_text.remove_prefix(order_text.size());
+  }
+  return orders;
+}
+
 Result<PublicKey> parse_public_key(std::string_view text) {
   FIELDMESH_TRY_ASSIGN(const auto payload, parse_credential(CredentialKind::kPublicKey, text));
   Reader reader(payload);

@@ -31,6 +31,9 @@ std::string format_credential(CredentialKind kind, ByteView payload);
 /// Returns the encoded, unverified order that `argument` holds or names.
 [[nodiscard]] Result<ByteVector> read_order(const std::string& argument);
 
+/// As read_order(), for a text with one or more orders.
+[[nodiscard]] Result<std::vector<ByteVector>> read_orders(const std::string& argument);
+
 /// Also rejects a low-order point, with which every handshake would fail.
 [[nodiscard]] Result<PublicKey> parse_public_key(std::string_view text);
 

@@ -76,6 +76,79 @@ TEST_P(OrderCapacityTest, NodeStoresEveryOrderUntilNoRoomIsLeft) {
   }
 }
 
+class TableCapacityTest : public OrderCapacityTest {
+ protected:
+  void submit_order(const Result<SignedOrder>& order) {
+    ASSERT_TRUE(order) << order.error().message;
+    ASSERT_EQ(log.add_order(order->bytes), OrderOutcome::kApplied);
+  }
+
+  /// Revokes each pump in an order of 5,000 ids, and then replaces it.
+  void replace_revoked_pumps() {
+    for (const NodeId pump_id : {NodeId{1}, NodeId{2}}) {
+      std::vector<NodeId> ids{pump_id};
+      for (std::uint32_t index = 1; index < 5000; ++index)
+        ids.push_back(NodeId{to_underlying(pump_id) + 50 * index});
+      submit_order(authority.sign_revocation(ids));
+      table[pump_id] = NodeId{to_underlying(pump_id) + 20};
+      submit_order(authority.sign_assignments(table, std::array{pump_id}));
+    }
+  }
+
+  AssignmentMap table;
+};
+
+TEST_F(TableCapacityTest, ReplacementOfARevokedPumpListsOnlyReplacedIds) {
+  ASSERT_NO_FATAL_FAILURE(replace_revoked_pumps());
+  EXPECT_EQ(authority.get_ledger().count_remaining_ids(), kMaxRevokedCount - 10'000);
+  table[NodeId{3}] = NodeId{21};
+  const Result<SignedOrder> move = authority.sign_assignments(table);
+  submit_order(move);
+  EXPECT_EQ(move.value().ids, (std::vector{NodeId{1}, NodeId{2}}));
+  EXPECT_EQ(log.get_order_count(), 3U);
+  EXPECT_EQ(log.get_state().epoch, authority.get_ledger().get_epoch());
+}
+
+TEST_F(TableCapacityTest, ReplacementsOfRevokedIdsLeaveRoomForTheMostIds) {
+  std::vector<NodeId> unrevoked_ids;
+  for (std::uint32_t id = 100; id < kIndexedIdLimit; ++id) unrevoked_ids.push_back(NodeId{id});
+  std::ranges::shuffle(unrevoked_ids, random);
+  constexpr std::size_t kBatchSize = kMaxRevokedCount / 32;
+  for (std::size_t offset = 0; offset < kMaxRevokedCount; offset += kBatchSize) {
+    const std::span ids = std::span(unrevoked_ids).subspan(offset, kBatchSize);
+    ASSERT_NO_FATAL_FAILURE(submit_order(authority.sign_revocation(ids)));
+    table[ids.front()] = NodeId{1};
+    ASSERT_NO_FATAL_FAILURE(submit_order(authority.sign_assignments(table, ids.first(1))));
+  }
+  EXPECT_EQ(log.get_state().revoked_count, kMaxRevokedCount);
+  const std::vector<SignedOrder> orders = authority.sign_cumulative_orders().value();
+  MemoryFlash empty_flash;
+  RevocationLog empty_log(empty_flash, crypto, authority.get_root_key(), *this);
+  for (const SignedOrder& order : orders) {
+    ASSERT_TRUE(log.add_order(order.bytes));
+    ASSERT_TRUE(empty_log.add_order(order.bytes));
+  }
+  EXPECT_EQ(log.get_state().epoch, authority.get_ledger().get_epoch());
+  EXPECT_EQ(empty_log.get_state().digest, log.get_state().digest);
+}
+
+TEST_F(TableCapacityTest, RecoveredTableDoesNotJoinTheOrdersThatItOverlaps) {
+  ASSERT_NO_FATAL_FAILURE(replace_revoked_pumps());
+  OrderLedger recovered = authority.get_ledger();
+  const ByteVector order = authority.sign_assignments(table).value().bytes;
+  recovered.merge_order(parse_order(order).value(), order);
+  EXPECT_EQ(recovered.get_live_orders().size(), 2U);
+  EXPECT_TRUE(recovered.record_revocation({NodeId{1}}));
+}
+
+TEST_F(TableCapacityTest, ReplacementAtTheOrderCountLimitAbsorbsNoLargeOrder) {
+  std::vector<NodeIdSet> live_orders(OrderLedger::kMaxLiveOrderCount);
+  for (std::uint32_t index = 0; index < 30 * live_orders.size(); ++index)
+    live_orders[index / 30].insert(NodeId{100 + index});
+  OrderLedger ledger(0, live_orders);
+  EXPECT_EQ(ledger.record_assignments({{NodeId{1}, NodeId{2}}}, {NodeId{1}}).value().size(), 1U);
+}
+
 INSTANTIATE_TEST_SUITE_P(Patterns, OrderCapacityTest,
                          testing::Values(IdPattern{16, 30}, IdPattern{1, 100}, IdPattern{208, 208},
                                          IdPattern{2731, 2731}, IdPattern{4097, 4097},

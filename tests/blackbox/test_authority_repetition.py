@@ -34,13 +34,15 @@ def sign_moves(run_json, command):
     return {move["id"]: move["pump"] for move in order["assignments"]}
 
 
-def test_cumulative_order_is_refused_if_its_moves_do_not_fit(run_json):
+def test_cumulative_rotation_signs_moves_that_do_not_fit_in_a_second_order(run_json):
     add_devices(run_json, (f"{node_id},controller,1\n" for node_id in range(100, 400)))
     run_json("move --to 2 --yes", *range(100, 400))
     run_json("revoke --allow-unknown --yes", *range(1000, 9000))
-    expected = run_json("authority status")
-    assert "size limit" in run_json("rotate --cumulative --yes", expected_status=2)["error"]
-    assert run_json("authority status") == expected
+    lines = run_json("rotate --cumulative --yes")["order"].splitlines()
+    revocation, rotation = (run_json("inspect", line) for line in lines)
+    assert revocation["revoked_ids"] == list(range(1000, 9000))
+    assert [move["id"] for move in rotation["assignments"]] == list(range(100, 400))
+    assert (rotation["rotation_count"], rotation["revoked_ids"]) == (1, [])
 
 
 def test_spare_does_not_keep_its_own_move(run_json):

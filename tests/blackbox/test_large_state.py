@@ -38,6 +38,46 @@ def test_nodes_exclude_a_thief_after_24000_revocations(
     assert len(json.loads(run_on_node(PUMP, "orders").stdout)["orders"]) == len(batches)
 
 
+def test_cumulative_rotation_beyond_8192_ids_updates_a_node(
+    local_mesh, run_fieldmesh, run_on_node, tmp_path
+):
+    def run_offline(command, *arguments):
+        options = {"cwd": tmp_path, "env": environment}
+        return run_fieldmesh(*command.split(), *arguments, "--authority", "authority", **options)
+
+    def revoke_ids(ids):
+        return run_offline("revoke --allow-unknown --yes", *ids).stdout
+
+    shutil.copytree(local_mesh.network / "own", tmp_path / "authority")
+    environment = os.environ | {"FIELDMESH_PASSPHRASE": "passphrase of the test network"}
+    local_mesh.start_nodes(PUMP, RELAY)
+    run_on_node(PUMP, "submit", "-", input=revoke_ids([900]))
+    for index in range(2):
+        revoke_ids(range(1000 + index, 300_000, 60))
+    revoke_ids([THIEF])
+    run_offline("rotate --cumulative --yes --output all.order")
+
+    result = json.loads(run_on_node(PUMP, "submit", tmp_path / "all.order", "--json").stdout)
+    expected = json.loads(run_offline("authority status --json").stdout)
+    assert result["epoch"] == expected["epoch"]
+    assert result["rotation_count"] == expected["rotation_count"]
+    assert THIEF in result["newly_revoked"]
+    assert result["stored_by"] == [RELAY]
+    assert local_mesh.get_status(RELAY)["revoked_count"] == len(expected["revoked_ids"])
+
+
+def test_refused_order_does_not_stop_the_others(local_mesh, run_fieldmesh, run_on_node, tmp_path):
+    shutil.copytree(local_mesh.network / "own", tmp_path / "authority")
+    environment = os.environ | {"FIELDMESH_PASSPHRASE": "passphrase of the test network"}
+    local_mesh.start_nodes(PUMP, RELAY)
+    command = f"revoke {THIEF} --yes --authority authority"
+    order = run_fieldmesh(*command.split(), cwd=tmp_path, env=environment).stdout
+    text = f"fieldmesh-order:AAAA\r\n{order}"
+    result = run_on_node(PUMP, "submit", "-", input=text, expected_status=2)
+    assert "others of the 2 orders" in result.stderr
+    assert local_mesh.get_status(PUMP)["revoked_count"] == 1
+
+
 def test_cluster_run_starts_with_the_history(run_fieldmesh, tmp_path):
     scenario = write_scenario(
         tmp_path, 'at_s = 1, action = "revoke", nodes = [8], via = [2]', duration_s=3
