@@ -57,7 +57,7 @@ rollback. A loop device does: with it, the old pump stored a thief's readings an
 | With no fault, a pump closed a first open 0.2 s after it ran. It took a status that was older than the open's report for the present one. | Fixed |
 | A former pump showed the queued readings of a moved controller as `elsewhere`, without a holder. | Fixed: they are `unverified`. |
 | Released versions store a revoked controller's position but drop its last readings, so the migration called 1 to 5 absent readings `complete`. | Fixed |
-| A borrower got a controller's first valve status 0.2 s before the loan ended. It kept its queued open, and then showed `closed` instead of `unknown` for 1 to 6 s, while the owner had opened the valve. Seen once, on 65708e84 with seed 1006. | **Open**, and not traced |
+| A borrower got a controller's first valve status 0.2 s before the loan ended. It kept its queued open, and then showed `closed` instead of `unknown` for 1 to 6 s, while the owner had opened the valve. Seen once, on 65708e84 with seed 1006. | Fixed. A pump that lacks a controller's first report cannot resolve its move, and now doubts its position at every new table. A unit test with that trigger gave the same answer; the history itself was not repeated. |
 
 The third came from an uncommitted variant that runs a released version under faults, upgrades every node, and continues.
 
@@ -85,7 +85,7 @@ Each seed ran once, 5 to 15 at a time on 5 cores of a shared host. Odd `mixed` s
 | 4d47e12d, e2d27114 | 60 `mixed` | 53 passed, and 6 showed errors of the checker. In seed 517 a former pump showed 101 queued readings as `elsewhere` at the new pump, and the controller then lost its disk. The new pump counted 97 as `missing`. The check now allows that hint. |
 | 1907e4c0 | 18 `mixed`, and 11 of the six other kinds | Passed, one after the last correction above |
 | 8d9eeae7, 05e91fae | 25 `mixed` | Passed |
-| 65708e84 | 12 `mixed` | 11 passed, and one has the open finding above. |
+| 65708e84 | 12 `mixed` | 11 passed, and one has the last finding above. |
 
 The 54 of the second and third row also pass the [tighter checks](retired-tests.md) that a review asked for. Of 15 histories under `mutate`, one left a mutation
 undetected, because a fault explained the three closes that it altered. It now alters all of them.

@@ -66,7 +66,9 @@ void PumpTransport::handle_state_change() {
     session.update_ranges(/*is_owner=*/!is_moved);
     const bool has_missed_table = context_.revocations.may_have_missed_move(
         previous_table, controller, get_assumed_pump(controller));
-    if (is_moved || has_missed_table || context_.revocations.has_lost_orders())
+    // Before a controller's first report, the pump cannot tell where a new table sends it.
+    const bool may_be_moved = table != previous_table && get_assumed_pump(controller) == kNoNode;
+    if (is_moved || may_be_moved || has_missed_table || context_.revocations.has_lost_orders())
       session.record_valve_doubt();
     // A borrower may have closed the valve since.
     if (has_missed_table) session.get_valve().get_sender().withdraw_opens();

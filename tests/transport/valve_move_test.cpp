@@ -68,6 +68,30 @@ TEST_F(ValveMoveTest, OpenOfAnEndedLoanDoesNotRunInTheNextOne) {
   EXPECT_EQ(borrower.transport->get_queued_count(), 0);
 }
 
+TEST_F(ValveMoveTest, LoanThatEndsBeforeTheFirstReportLeavesThePositionUnknown) {
+  constexpr NodeId kOtherControllerId{77};
+  TestNode<PumpTransport>& borrower = start_second_pump();
+  const SignedOrder order =
+      sign_table({{kControllerId, kBorrowerId}, {kOtherControllerId, kBorrowerId}});
+  borrower.apply_order(order);
+  controller.apply_order(order);
+  // The long control segments have the report. A status alone opens the session.
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpControl) && datagram.bytes.size() > 60;
+  };
+  ASSERT_TRUE(borrower.transport->send_valve_command(kControllerId, {ValveAction::kClose, 0s, 1h}));
+  const auto get_borrower_position = [&] {
+    return borrower.transport->get_valve_state(kControllerId).position;
+  };
+  for (int step = 0; step < 60'000 && get_borrower_position() != ValvePosition::kClosed; ++step)
+    run_for(1ms);
+  ASSERT_EQ(get_borrower_position(), ValvePosition::kClosed);
+  path.settings.is_reachable = false;
+  // Without the report, the remaining id could be the pump in the controller's identity.
+  borrower.apply_order(sign_table({{kOtherControllerId, kBorrowerId}}));
+  EXPECT_EQ(get_borrower_position(), ValvePosition::kUnknown);
+}
+
 /// Only the borrower has the loan's order, so the lender still commands the controller.
 struct PartitionedLoanTest : ValveMoveTest {
   PartitionedLoanTest() { borrower.apply_order(order); }
