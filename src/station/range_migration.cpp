@@ -14,6 +14,8 @@ namespace {
 
 /// No controller's log holds more messages.
 constexpr std::size_t kMaxLogMessageCount = 13'000;
+/// No commit held more messages of one controller.
+constexpr std::size_t kMaxCommitMessageCount = 32;
 /// The inbox rows that are read to date the ranges, for all controllers together.
 constexpr std::size_t kMaxSampleCount = 200'000;
 
@@ -46,6 +48,18 @@ void add_ranges(StreamSpans& streams, const std::vector<LegacyRange>& ranges) {
   for (const auto& [first, end] : ranges) add_span(streams[first.stream], first.sequence, end);
 }
 
+/// What the newest records show, for the versions that did not record a revocation.
+struct LatestContact {
+  Epoch epoch{};
+  WallTime time{};
+
+  /// A revoked controller stays behind the epoch of the others, unless the pump has heard none of
+  /// them since.
+  bool may_be_revoked(const ControllerRecord& record) const {
+    return record.epoch < epoch || record.last_seen_at + 1s >= time;
+  }
+};
+
 /// A row of the inbox.
 struct InboxSample {
   std::uint64_t cursor = 0;
@@ -76,11 +90,12 @@ class SourceMigration {
     }
   }
 
-  void append_statements(std::size_t max_sample_count, bool is_pruned, std::string& sql) {
+  void append_statements(std::size_t max_sample_count, bool is_pruned, const LatestContact& latest,
+                         std::string& sql) {
     // A damaged page of the inbox must not keep the pump from starting.
     try_store_access([this] { recover_unrecorded_ranges(); });
     create_ranges();
-    try_store_access([&] { remove_discarded_messages(is_pruned); });
+    try_store_access([&] { remove_discarded_messages(is_pruned, latest); });
     try_store_access([&] {
       sample_inbox(INT64_MAX, max_sample_count,
                    [this](const InboxSample& sample) { record_sample(sample); });
@@ -204,15 +219,34 @@ class SourceMigration {
     return has_earlier_row || (!is_pruned && row_count < kMaxLogMessageCount);
   }
 
+  /// True if the last message of a backfill has no inbox row, and the source's last commit can
+  /// have held it.
+  bool lacks_backfill_end() const {
+    StreamSpans recent;
+    Query row = query_rows("ORDER BY cursor DESC LIMIT ?2", kMaxLogMessageCount);
+    while (const auto sample = fetch_sample(row))
+      add_span(recent[sample->id.stream], sample->id.sequence, sample->id.sequence + 1);
+    const auto backfills = std::span(legacy_.stored_ranges).first(legacy_.stored_ranges.size() - 1);
+    return std::ranges::any_of(backfills, [&](const LegacyRange& range) {
+      Spans absent{{range.first.sequence, range.end}};
+      remove_spans(absent, recent[range.first.stream]);
+      if (absent.empty()) return false;
+      const auto [begin, end] = *absent.rbegin();
+      return end == range.end && end - begin <= kMaxCommitMessageCount;
+    });
+  }
+
   /// Versions up to 0.3.0 discarded the uncommitted messages of a controller at its revocation, but
   /// committed the ranges that include them. Its ranges keep what the inbox or pruning accounts
   /// for.
-  void remove_discarded_messages(bool is_pruned) {
+  void remove_discarded_messages(bool is_pruned, const LatestContact& latest) {
     if (!legacy_.is_revoked.value_or(true)) return;
     const bool is_last_discarded = is_last_message_discarded(is_pruned);
     // A backfill adds stored ranges to that of the open stream.
     const bool may_lack_backfill =
-        legacy_.is_revoked.has_value() && legacy_.stored_ranges.size() > 1;
+        legacy_.stored_ranges.size() > 1 &&
+        (legacy_.is_revoked.has_value() ||
+         (latest.may_be_revoked(legacy_.record) && lacks_backfill_end()));
     if (!is_last_discarded && !may_lack_backfill) return;
 
     StreamSpans proven;
@@ -302,10 +336,10 @@ class SourceMigration {
 }  // namespace
 
 std::string make_range_migration(const Database& database, int version) {
-  const auto source_count = database.query_integer<std::size_t>("SELECT count(*) FROM controllers");
   const auto last_pruned =
       database.query_integer<std::int64_t>("SELECT last_pruned_cursor FROM inbox_pruning");
-  std::string sql;
+  std::map<NodeId, LegacyRecord> records;
+  LatestContact latest;
   for (Query row = database.start_query("SELECT id, state FROM controllers"); row.fetch_row();) {
     const auto source = row.get_integer<NodeId>(0);
     const std::optional<LegacyRecord> legacy = parse_legacy_record(row.get_blob(1));
@@ -314,11 +348,17 @@ std::string make_range_migration(const Database& database, int version) {
                                              sqlite3_db_filename(database.get_handle(), "main"),
                                              source));
     }
-    SourceMigration(database, version, source, *legacy)
-        .append_statements(kMaxSampleCount / source_count, last_pruned > 0, sql);
+    latest = {std::max(latest.epoch, legacy->record.epoch),
+              std::max(latest.time, legacy->record.last_seen_at)};
+    records.emplace(source, *legacy);
+  }
+  std::string sql;
+  for (const auto& [source, legacy] : records) {
+    SourceMigration(database, version, source, legacy)
+        .append_statements(kMaxSampleCount / records.size(), last_pruned > 0, latest, sql);
     fmt::format_to(std::back_inserter(sql),
                    "UPDATE controllers SET state = x'{:02x}' WHERE id = {};",
-                   fmt::join(encode_controller_row(source, legacy->record).bytes, ""), source);
+                   fmt::join(encode_controller_row(source, legacy.record).bytes, ""), source);
   }
   sql += "DROP TABLE closed_streams;";
   // On a full disk, further pruning can precede these statements and outdate the samples.

@@ -55,9 +55,10 @@ struct RangeMigrationTest : testing::Test, SqliteFixture {
     database->execute_statement("INSERT INTO controllers VALUES (7, ?)", record);
   }
 
-  /// Writes a record of version 4 without an open stream, as a former pump of the controller has.
+  /// Writes a record without an open stream, as a former pump of the controller has. Version 2,
+  /// without `is_revoked`, is that of 0.2.0.
   void write_backfill_record(std::uint64_t series, std::uint32_t begin, std::uint32_t end,
-                             bool is_revoked) {
+                             std::optional<bool> is_revoked) {
     ByteBuffer<18> ranges;
     Writer(ranges)
         .write_u16(1)
@@ -65,18 +66,20 @@ struct RangeMigrationTest : testing::Test, SqliteFixture {
         .write_u32(end);
     ByteBuffer<500> record;
     Writer(record)
-        .write_u8(4)
+        .write_u8(is_revoked ? 4 : 2)
         .write_bytes(Bytes<2 * sizeof(SymmetricKey) + 2 + 12 + 12 + 4 + 4>{})
         .write_bytes(Bytes<5 + 12 + 8 + 1 + 3 + sizeof(StateDigest) + 9 + 28 + 10>{})
-        .write_bytes(ranges)
-        .write_bytes(Bytes<6>{});
-    ControllerRecord{}.clones.write_state(record);
-    Writer(record)
-        .write_bytes(Bytes<14>{})
-        .write_bytes(ranges)
-        .write_bytes(Bytes<34 + 4>{})
-        .write_u8(is_revoked ? 1 : 0)
-        .write_bytes(Bytes<15 + 4>{});
+        .write_bytes(ranges);
+    if (is_revoked) {
+      Writer(record).write_bytes(Bytes<6>{});
+      ControllerRecord{}.clones.write_state(record);
+      Writer(record)
+          .write_bytes(Bytes<14>{})
+          .write_bytes(ranges)
+          .write_bytes(Bytes<34 + 4>{})
+          .write_u8(*is_revoked ? 1 : 0)
+          .write_bytes(Bytes<15 + 4>{});
+    }
     database->execute_statement("INSERT INTO controllers VALUES (7, ?)", record);
   }
 
@@ -215,6 +218,21 @@ TEST_F(RangeMigrationTest, DiscardedBackfillIsNotComplete) {
   write_backfill_record(1, 0, 10, /*is_revoked=*/true);
   migrate_database();
   EXPECT_THAT(list_ranges(), ElementsAre("1:0-8 unordered"));
+}
+
+TEST_F(RangeMigrationTest, DiscardedBackfillIsNotCompleteIfTheRecordOmitsTheRevocation) {
+  insert_readings(1, 0, 8);
+  write_backfill_record(1, 0, 10, /*is_revoked=*/std::nullopt);
+  migrate_database();
+  EXPECT_THAT(list_ranges(), ElementsAre("1:0-8 stored"));
+}
+
+TEST_F(RangeMigrationTest, WhollyDiscardedBackfillAfterALongHistoryIsNotComplete) {
+  insert_readings(2, 20, 14'000);
+  close_stream(2, 20, 14'000);
+  write_backfill_record(1, 0, 3, /*is_revoked=*/std::nullopt);
+  migrate_database();
+  EXPECT_THAT(list_ranges(), ElementsAre("2:20-14000 stored"));
 }
 
 // A backfilled valve report has no inbox row.
