@@ -31,7 +31,11 @@ inline constexpr std::size_t kReceiptBytes = 13;
 
 // ---- Network size ----
 
-inline constexpr std::size_t kMaxPumpCount = 32;
+/// No table of a controller depends on these two.
+inline constexpr std::size_t kMaxPumpCount = 128;
+inline constexpr std::size_t kMaxDeviceCount = 250'000;
+/// The pumps that one node has routes to; see route_scope.h.
+inline constexpr std::size_t kRouteCapacity = 32;
 inline constexpr std::size_t kMaxRevokedCount = 65'536;
 /// Revoked ids below this are in a bitmap in RAM: 250,000 devices and their replacements.
 inline constexpr std::uint32_t kIndexedIdLimit = 319'488;
@@ -246,6 +250,9 @@ inline constexpr Duration kSettledBeaconInterval = 32s;
 inline constexpr Duration kPartitionDetectionTime = 4 * kSettledBeaconInterval;
 /// A route or link is in use for this long after a packet: longer than the keepalive interval.
 inline constexpr Duration kActivityTimeout = 90s;
+/// A node keeps a route to a far pump for this long after a packet, a search or a call of
+/// Network::require_route(). It spans several settled beacons.
+inline constexpr Duration kRouteDemandTimeout = 3min;
 /// On an unused route, an advert expires after one to two of these without a repetition. The route
 /// is removed after as long again without a next hop, by when every neighbour has its retraction.
 inline constexpr Duration kRouteExpiryInterval = 4min;

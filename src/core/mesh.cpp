@@ -162,8 +162,8 @@ bool Mesh::send_segment(NodeId destination, ByteView segment, SegmentPriority pr
   return true;
 }
 
-StaticVector<NodeId, kMaxPumpCount> Mesh::list_reachable_pumps() const {
-  StaticVector<NodeId, kMaxPumpCount> pump_ids;
+StaticVector<NodeId, kRouteCapacity> Mesh::list_reachable_pumps() const {
+  StaticVector<NodeId, kRouteCapacity> pump_ids;
   for (const Route& route : routes_.get_routes()) {
     if (route.is_reachable() && route.pump_id != environment_.own_id)
       pump_ids.push_back(route.pump_id);
@@ -172,10 +172,10 @@ StaticVector<NodeId, kMaxPumpCount> Mesh::list_reachable_pumps() const {
 }
 
 bool Mesh::send_to_pump(NodeId pump, ByteView segment) {
-  if (get_readiness() != Readiness::kReconciled || get_route_cost(pump) == 0 ||
-      !has_segment_capacity() || revocations_.may_have_lost_id(pump))
-    return false;
-  forwarder_.send_packet(PacketKind::kUpward, pump, segment);
+  if (!is_reachable(pump) || !has_segment_capacity()) return false;
+  const bool has_route = get_route_cost(pump) > 0;
+  if (!has_route && reverse_paths_.find_path(pump) == nullptr) return false;
+  forwarder_.send_packet(has_route ? PacketKind::kUpward : PacketKind::kDownward, pump, segment);
   return true;
 }
 

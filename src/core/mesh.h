@@ -31,6 +31,7 @@ class Mesh final : public Network, private EpochListener {
 
   bool is_reachable(NodeId destination) const override;
   std::uint32_t get_route_cost(NodeId pump) const override;
+  void require_route(NodeId pump) override { router_.require_route(pump); }
   BootTag get_boot_tag(NodeId pump) const override;
   LinkReport get_uplink(NodeId pump) const override;
   LinkReports list_links() const override;
@@ -51,7 +52,7 @@ class Mesh final : public Network, private EpochListener {
     reconciler_.set_state_unconfirmed(is_unconfirmed);
   }
   bool is_state_unconfirmed() const override { return reconciler_.is_state_unconfirmed(); }
-  StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const override;
+  StaticVector<NodeId, kRouteCapacity> list_reachable_pumps() const override;
   bool send_to_pump(NodeId pump, ByteView segment) override;
   bool send_receipt(NodeId destination, const Receipt& receipt) override;
   Duration get_segment_interval() const override { return environment_.get_contention_time(); }

@@ -27,7 +27,7 @@ struct MeshStatus {
   std::size_t neighbor_count = 0;
   std::size_t queued_packet_count = 0;
   /// The other pumps that are reachable.
-  StaticVector<RouteStatus, kMaxPumpCount> routes;
+  StaticVector<RouteStatus, kRouteCapacity> routes;
   DropCounts drop_counts{};
 };
 

@@ -23,7 +23,7 @@ inline constexpr std::size_t kReplicaCount = 2;
 /// Unrevoked neighbours that have stored the node's revocation state.
 using Replicas = StaticVector<NodeId, kReplicaCount>;
 
-/// Random for each boot of a pump. Zero is unknown.
+/// 15 bits that are random for each boot of a pump. Zero is unknown.
 enum class BootTag : std::uint16_t {};
 
 enum class SegmentPriority : std::uint8_t {
@@ -39,6 +39,9 @@ class Network {
   virtual bool is_reachable(NodeId destination) const = 0;
   /// Returns the expected transmissions to `pump`, or 0 if there is no route.
   virtual std::uint32_t get_route_cost(NodeId pump) const = 0;
+  /// Keeps the route to `pump` for kRouteDemandTimeout, and searches for it if there is none. A
+  /// node has routes to its owner, its standbys and its near pumps without this call.
+  virtual void require_route(NodeId pump) = 0;
   /// Returns the tag in the route to `pump`. Any insider can forge it.
   virtual BootTag get_boot_tag(NodeId pump) const = 0;
   /// Returns the next hop to `pump` with the cost of the whole route; kNoNode if there is none.
@@ -63,9 +66,10 @@ class Network {
   virtual void set_state_unconfirmed(bool is_unconfirmed) = 0;
   /// That evidence exists, or the node misses an order. It is then no witness for other nodes.
   virtual bool is_state_unconfirmed() const = 0;
-  /// Returns the other pumps to which the node has a route.
-  virtual StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const = 0;
-  /// Pumps only: as send_segment(), but to another pump.
+  /// Returns the other pumps to which the node has a route. Far ones are usually missing.
+  virtual StaticVector<NodeId, kRouteCapacity> list_reachable_pumps() const = 0;
+  /// Pumps only: as send_segment(), but to another pump. Without a route, it takes the reverse path
+  /// of that pump's last segment.
   [[nodiscard]] virtual bool send_to_pump(NodeId pump, ByteView segment) = 0;
   /// Pumps only. The mesh holds a receipt for up to get_receipt_delay() to aggregate it with
   /// others, and replaces a queued one for the same destination. Returns false if `destination`

@@ -72,7 +72,7 @@ TEST_F(InsiderTest, FakePumpsLeaveTheBeaconsAfterTheRevocation) {
                        encode_route_adverts(make_fake_adverts(first_id)));
   }
   mesh.run_for(20s);
-  ASSERT_THAT(leaf.get_status().routes, SizeIs(1 + 2 * kMaxAdvertsPerFrame));
+  ASSERT_THAT(leaf.get_status().routes, SizeIs(kLandmarkCount + kNearPumpCount));
 
   revoke_insider();
   mesh.run_for(20min);
@@ -96,7 +96,7 @@ TEST_F(InsiderTest, AdvertsForgedInANeighborsNameExpireAfterTheRevocation) {
       victim->receive_frame(encode_beacon(mesh.crypto, source, insider.get_initial_key(), beacon));
     }
   }
-  ASSERT_THAT(leaf.get_status().routes, SizeIs(kMaxPumpCount - 1));
+  ASSERT_THAT(leaf.get_status().routes, SizeIs(kRouteCapacity - 1));
 
   ASSERT_TRUE(relay.get_node().submit_order(mesh.sign_revocation(insider.id)));
   mesh.run_for(20min);

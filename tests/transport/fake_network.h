@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "core/platform/platform.h"
@@ -80,6 +81,7 @@ class FakeNetwork final : public Network {
 
   bool is_reachable(NodeId /*destination*/) const override { return path_.settings.is_reachable; }
   std::uint32_t get_route_cost(NodeId /*pump*/) const override { return path_.settings.route_cost; }
+  void require_route(NodeId pump) override { required_pump_ids.insert(pump); }
   BootTag get_boot_tag(NodeId pump) const override { return path_.boot_tags[pump]; }
   LinkReport get_uplink(NodeId /*pump*/) const override { return path_.settings.uplink; }
   LinkReports list_links() const override { return LinkReports({&path_.settings.uplink, 1}); }
@@ -94,7 +96,7 @@ class FakeNetwork final : public Network {
   Replicas poll_witnesses(std::span<const NodeId> /*ignored_ids*/) override { return {}; }
   void set_state_unconfirmed(bool /*is_unconfirmed*/) override {}
   bool is_state_unconfirmed() const override { return false; }
-  StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const override {
+  StaticVector<NodeId, kRouteCapacity> list_reachable_pumps() const override {
     return other_pump_ids;
   }
   bool send_to_pump(NodeId pump, ByteView segment) override {
@@ -111,7 +113,8 @@ class FakeNetwork final : public Network {
     return path_.settings.later_epoch_time;
   }
 
-  StaticVector<NodeId, kMaxPumpCount> other_pump_ids;
+  StaticVector<NodeId, kRouteCapacity> other_pump_ids;
+  std::set<NodeId> required_pump_ids;
 
  private:
   bool send_datagram(const Datagram& datagram) {

@@ -20,10 +20,12 @@ SecondarySession::SecondarySession(const TransportContext& context, const FlashM
 
 void SecondarySession::handle_segment(NodeId origin, ByteView segment) {
   const SegmentType type = get_segment_type(segment);
-  if (type == SegmentType::kInventoryRequest && origin != context_.pump_id &&
-      context_.network.is_reachable(origin)) {
-    requester_id_ = origin;
-    schedule_exchange(origin);
+  if (type == SegmentType::kInventoryRequest && origin != context_.pump_id) {
+    context_.network.require_route(origin);
+    if (context_.network.is_reachable(origin)) {
+      requester_id_ = origin;
+      schedule_exchange(origin);
+    }
   }
   if (!is_active() || origin != context_.pump_id || !is_former_pump(origin)) return;
   if (type == SegmentType::kReject) return session_.handle_reject(segment);
@@ -70,6 +72,8 @@ void SecondarySession::run_timers() {
   if (is_active() && (now >= timeout_at_ || !is_former_pump(context_.pump_id)))
     end_exchange(/*is_complete=*/false);
   visit_pumps([&](NodeId pump_id) {
+    // Only its route shows that a former pump has restarted, possibly without its disk.
+    if (is_former_pump(pump_id)) context_.network.require_route(pump_id);
     if (!is_active() && get_start_time(pump_id) <= now) start_exchange(pump_id);
   });
   while (is_active() && get_send_deadline() <= now) {

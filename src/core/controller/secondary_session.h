@@ -69,7 +69,7 @@ class SecondarySession final : private ControlSource {
   const DeviceReporter& reporter_;
   ControllerSession session_{context_};
   RangeSender ranges_{context_, session_, outbox_, *this};
-  StaticVector<Exchange, kMaxPumpCount> exchanges_;
+  StaticVector<Exchange, kRouteCapacity> exchanges_;
   RateLimiter<kSecondarySessionRate> start_budget_;
   Instant timeout_at_{};
   std::uint32_t answer_count_ = 0;

@@ -17,9 +17,12 @@ constexpr int kRenewalBeaconCount = 2;
 constexpr int kRenewalContentionTimes = 6;
 /// A relay that suspects ids also drops the packets of honest ones, so it is the last resort.
 constexpr int kSuspectedIdsPenalty = 32 * kUnitCost;
+/// A neighbour that misses them all keeps the advert until it expires, or until it uses the route.
+constexpr std::uint8_t kScopeRetractionCount = 3;
 
-bool has_new_reachability(const Route& route) {
-  return (route.advertised_cost == kInfiniteCost) == route.is_reachable();
+bool has_news(const Route& route, Instant now) {
+  return (route.scope.has_new_search && route.scope.get_search_seconds(now) > 0) ||
+         (route.advertised_cost == kInfiniteCost) != (route.get_offered_cost(now) == kInfiniteCost);
 }
 
 }  // namespace
@@ -36,15 +39,26 @@ Advertiser::Advertiser(Environment& environment, Links& links, const RevocationL
       table_(table),
       beacon_interval_(kMinBeaconInterval) {}
 
-void Advertiser::add_advert(const Route& route, RouteAdverts& adverts) const {
-  if (adverts.full() || route.distance == Distance{} ||
+void Advertiser::add_advert(Route& route, RouteAdverts& adverts, Instant now) const {
+  const bool is_in_scope = route.is_in_scope(now);
+  const std::uint16_t search_seconds = route.scope.get_search_seconds(now);
+  if (adverts.full() || (route.distance == Distance{} && search_seconds == 0) ||
+      (!is_in_scope && route.scope.retraction_count == 0) ||
       std::ranges::count(adverts, route.pump_id, &RouteAdvert::pump_id) != 0)
     return;
-  Cost cost = route.cost;
-  if (route.is_reachable() && route.pump_id != environment_.own_id &&
+  if (is_in_scope) route.scope.retraction_count = kScopeRetractionCount;
+  Cost cost = route.get_offered_cost(now);
+  if (cost != kInfiniteCost && route.pump_id != environment_.own_id &&
       revocations_.has_suspected_ids())
     cost = static_cast<Cost>(std::min(cost + kSuspectedIdsPenalty, kInfiniteCost - 1));
-  adverts.push_back({route.pump_id, route.distance, cost, route.boot_tag});
+  adverts.push_back(
+      {.pump_id = route.pump_id,
+       .distance = route.distance,
+       .cost = cost,
+       .boot_tag = route.boot_tag,
+       .is_in_use = now < route.active_until && route.scope.proximity == Proximity::kFar,
+       .is_out_of_scope = !is_in_scope,
+       .search_seconds = search_seconds});
 }
 
 void Advertiser::enable_adverts() {
@@ -142,7 +156,9 @@ void Advertiser::transmit_beacon(Instant now) {
   for (const RouteAdvert& advert : beacon.adverts) {
     Route& route = *table_.find_route(advert.pump_id);
     route.advertised_epoch = advert.distance.get_epoch();
-    route.advertised_cost = route.cost;
+    route.advertised_cost = route.get_offered_cost(now);
+    if (advert.is_out_of_scope) --route.scope.retraction_count;
+    if (advert.search_seconds > 0) route.scope.has_new_search = false;
   }
   for (const Route& route : table_.get_routes()) {
     // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.
@@ -154,7 +170,11 @@ void Advertiser::transmit_beacon(Instant now) {
     trigger_budget_.consume_token(now);
   }
   schedule_beacon(now);
-  if (beacon.adverts.full() && std::ranges::any_of(table_.get_routes(), has_new_reachability))
+  // The retraction of a route that has only left the scope can wait.
+  const auto is_urgent = [now](const Route& route) {
+    return route.is_in_scope(now) && has_news(route, now);
+  };
+  if (beacon.adverts.full() && std::ranges::any_of(table_.get_routes(), is_urgent))
     trigger_beacon(kMinBeaconInterval);
   const EpochKey key = has_key ? links_.keys.get_adopted_key() : EpochKey{};
   links_.transmitter.send_broadcast(
@@ -193,20 +213,21 @@ void Advertiser::schedule_beacon(Instant now) {
 }
 
 RouteAdverts Advertiser::select_adverts(Instant now) {
-  const std::span<const Route> routes = table_.get_routes();
+  update_proximities(table_);
+  const std::span<Route> routes = table_.get_routes();
   RouteAdverts adverts;
-  for (const Route& route : routes) {
+  for (Route& route : routes) {
     const bool has_changed = std::abs(route.cost - route.advertised_cost) > route.cost / 8 ||
                              route.distance.get_epoch() != route.advertised_epoch;
     if (now < route.active_until && (has_changed || adverts.size() < kMaxAdvertsPerFrame / 2))
-      add_advert(route, adverts);
+      add_advert(route, adverts, now);
   }
-  for (const Route& route : routes) {
-    if (has_new_reachability(route)) add_advert(route, adverts);
+  for (Route& route : routes) {
+    if (has_news(route, now)) add_advert(route, adverts, now);
   }
   for (std::size_t count = 0; count < routes.size() && !adverts.full(); ++count) {
     next_route_index_ = (next_route_index_ + 1) % routes.size();
-    add_advert(routes[next_route_index_], adverts);
+    add_advert(routes[next_route_index_], adverts, now);
   }
   return adverts;
 }
@@ -214,10 +235,11 @@ RouteAdverts Advertiser::select_adverts(Instant now) {
 void Advertiser::transmit_update(Neighbor& neighbor) {
   if (neighbor.state != LinkState::kReady) return requesters_.erase(neighbor.index);
   Burst frames;
-  const std::span<const Route> routes = table_.get_routes();
+  const Instant now = environment_.get_time();
+  const std::span<Route> routes = table_.get_routes();
   for (auto route = routes.begin(); route != routes.end();) {
     RouteAdverts adverts;
-    while (route != routes.end() && !adverts.full()) add_advert(*route++, adverts);
+    while (route != routes.end() && !adverts.full()) add_advert(*route++, adverts, now);
     if (adverts.empty()) continue;
     frames.push_back(
         links_.cipher.seal_frame(neighbor, FrameType::kRouteUpdate, encode_route_adverts(adverts)));

@@ -44,7 +44,8 @@ class Advertiser final : public FrameSource {
   /// Bounds the airtime that flapping routes can use.
   static constexpr RateLimit kTriggerRate{4, 2s};
 
-  void add_advert(const Route& route, RouteAdverts& adverts) const;
+  /// Adds nothing for a route that is out of scope, once it has been retracted.
+  void add_advert(Route& route, RouteAdverts& adverts, Instant now) const;
   Duration draw_renewal_jitter();
   void transmit_beacon(Instant now);
   void transmit_update(Neighbor& neighbor);

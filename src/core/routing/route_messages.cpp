@@ -12,6 +12,27 @@ RouteSequence read_sequence(Reader& reader) {
   return RouteSequence{to_underlying(first) | reader.read_u24()};
 }
 
+/// The last field of an advert is a flag and 15 bits, whose meanings depend on the cost.
+std::uint16_t encode_detail(const RouteAdvert& advert) {
+  const bool is_retraction = advert.cost == kInfiniteCost;
+  const bool flag = is_retraction ? advert.is_out_of_scope : advert.is_in_use;
+  const std::uint16_t value =
+      is_retraction ? advert.search_seconds : to_underlying(advert.boot_tag);
+  return static_cast<std::uint16_t>((flag ? kMaxAdvertDetail + 1 : 0) | value);
+}
+
+void read_detail(Reader& reader, RouteAdvert& advert) {
+  const std::uint16_t detail = reader.read_u16();
+  const auto value = static_cast<std::uint16_t>(detail & kMaxAdvertDetail);
+  if (advert.cost == kInfiniteCost) {
+    advert.is_out_of_scope = detail != value;
+    advert.search_seconds = value;
+  } else {
+    advert.is_in_use = detail != value;
+    advert.boot_tag = BootTag{value};
+  }
+}
+
 }  // namespace
 
 LinkPayload encode_route_adverts(const RouteAdverts& adverts) {
@@ -22,7 +43,7 @@ LinkPayload encode_route_adverts(const RouteAdverts& adverts) {
         .write_bytes(encode_sequence(advert.distance.get_sequence()))
         .write_u16(advert.distance.get_rank())
         .write_u16(advert.cost)
-        .write_u16(to_underlying(advert.boot_tag));
+        .write_u16(encode_detail(advert));
   }
   return payload;
 }
@@ -37,9 +58,9 @@ std::optional<RouteAdverts> parse_route_adverts(ByteView bytes) {
   Reader reader(bytes);
   RouteAdverts adverts;
   while (reader.get_remaining_size() > 0 && !adverts.full()) {
-    const RouteAdvert advert{reader.read_node_id(),
-                             Distance{read_sequence(reader), reader.read_u16()}, reader.read_u16(),
-                             BootTag{reader.read_u16()}};
+    RouteAdvert advert{reader.read_node_id(), Distance{read_sequence(reader), reader.read_u16()},
+                       reader.read_u16()};
+    read_detail(reader, advert);
     if (advert.pump_id == kNoNode) return std::nullopt;
     adverts.push_back(advert);
   }

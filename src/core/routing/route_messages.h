@@ -46,11 +46,23 @@ struct RouteAdvert {
   /// The current cost, which may exceed the rank. kInfiniteCost retracts the route.
   Cost cost = kInfiniteCost;
   BootTag boot_tag{};
+  /// The route carries packets beyond the nodes to which its pump is near.
+  bool is_in_use = false;
+  /// In a retraction: the sender has not lost the route, which has only left its scope.
+  bool is_out_of_scope = false;
+  /// In a retraction: for how many more seconds some node searches for the route.
+  std::uint16_t search_seconds = 0;
 };
+
+/// The highest BootTag and the highest RouteAdvert::search_seconds.
+inline constexpr std::uint16_t kMaxAdvertDetail = 0x7FFF;
 
 inline constexpr std::size_t kRouteAdvertBytes = 15;
 inline constexpr std::size_t kMaxAdvertsPerFrame = 13;
 using RouteAdverts = StaticVector<RouteAdvert, kMaxAdvertsPerFrame>;
+
+/// As the number of a RouteRequest, it only asks the nodes along the route to keep it.
+inline constexpr RouteSequence kKeepSequence{0xFFFFFF'FFFFFF};
 
 /// Asks for a route with at least this sequence number.
 struct RouteRequest {

@@ -7,6 +7,14 @@ namespace {
 
 constexpr Cost kHysteresis = kUnitCost / 2;
 
+RoutePriority get_priority(const Route& route, Instant now) {
+  if (now < route.scope.required_until || (route.is_reachable() && now < route.active_until))
+    return RoutePriority::kRequired;
+  if (route.get_offered_cost(now) != kInfiniteCost || route.advertised_cost != kInfiniteCost)
+    return RoutePriority::kAdvertised;
+  return now < route.scope.searched_until ? RoutePriority::kSearched : RoutePriority::kUnused;
+}
+
 }  // namespace
 
 RouteTable::RouteTable() {
@@ -26,16 +34,16 @@ std::size_t RouteTable::count_routes() const {
   return routes_.size() - std::ranges::count(routes_, kNoNode, &Route::pump_id);
 }
 
-Route* RouteTable::add_route(NodeId pump_id) {
+Route* RouteTable::add_route(NodeId pump_id, RoutePriority priority, Instant now) {
   if (routes_.empty()) return &routes_.push_back({.pump_id = pump_id});
   Route* route = std::ranges::find(routes_.begin() + 1, routes_.end(), kNoNode, &Route::pump_id);
   if (route == routes_.end()) {
     if (!routes_.full()) return &routes_.push_back({.pump_id = pump_id});
-    route = std::find_if(routes_.begin() + 1, routes_.end(), [](const Route& entry) {
-      return !entry.is_reachable() && entry.advertised_cost == kInfiniteCost;
-    });
+    route = std::ranges::min_element(
+        routes_.begin() + 1, routes_.end(), {},
+        [now](const Route& entry) { return std::pair(get_priority(entry, now), -entry.cost); });
+    if (get_priority(*route, now) >= priority) return nullptr;
   }
-  if (route == routes_.end()) return nullptr;
   remove_route(*route);
   route->pump_id = pump_id;
   return route;
@@ -72,11 +80,12 @@ void RouteTable::clear_adverts(NeighborIndex neighbor) {
   advertisers_.erase(neighbor);
 }
 
-void RouteTable::expire_adverts(Route& route) {
+void RouteTable::expire_adverts(Route& route, Instant now) {
   for (const NeighborIndex neighbor : advertisers_ - route.recent_advertisers) {
     adverts_[neighbor].costs[get_index(route)] = kInfiniteCost;
   }
-  if (!route.was_reachable && find_advertisers(route).empty()) return remove_route(route);
+  if (!route.was_reachable && !route.scope.has_demand(now) && find_advertisers(route).empty())
+    return remove_route(route);
   route.was_reachable = route.is_reachable();
   route.recent_advertisers.clear();
 }

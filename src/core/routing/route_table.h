@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/routing/route_messages.h"
+#include "core/routing/route_scope.h"
 
 namespace fieldmesh {
 
@@ -26,6 +27,7 @@ struct Route {
   /// Since the last RouteTable::expire_adverts(): whether the route has had a next hop, and the
   /// neighbours that have advertised it.
   bool was_reachable = false;
+  RouteScope scope;
   NeighborSet recent_advertisers;
   /// The neighbours that wait for `requested_sequence`.
   NeighborSet requesters;
@@ -37,6 +39,20 @@ struct Route {
   Instant active_until{};
 
   bool is_reachable() const { return cost != kInfiniteCost; }
+  /// Only such a route is advertised and repaired.
+  bool is_in_scope(Instant now) const {
+    return scope.proximity != Proximity::kFar || now < active_until || scope.has_demand(now);
+  }
+  /// The cost for the node's adverts.
+  Cost get_offered_cost(Instant now) const { return is_in_scope(now) ? cost : kInfiniteCost; }
+};
+
+/// In a full table, a new route replaces one of a lower priority.
+enum class RoutePriority : std::uint8_t {
+  kUnused,      // Out of scope, or lost and retracted.
+  kSearched,    // Another node searches for it.
+  kAdvertised,  // By this node, or to this node if the route is new.
+  kRequired,    // It carries packets, or this node requires it.
 };
 
 class RouteTable {
@@ -51,9 +67,10 @@ class RouteTable {
   const Route* find_route(NodeId pump_id) const;
   /// Does not count free entries.
   std::size_t count_routes() const;
-  /// Takes a free entry or, in a full table, that of an unreachable route, but never the first.
-  /// Returns null if there is none.
-  Route* add_route(NodeId pump_id);
+  /// Takes a free entry or, in a full table, that of the costliest route of the lowest priority
+  /// below `priority`, but never the first. Returns null if there is none.
+  Route* add_route(NodeId pump_id, RoutePriority priority = RoutePriority::kAdvertised,
+                   Instant now = {});
   void remove_route(Route& route);
   /// Exchanges the indexes of two routes.
   void swap_routes(Route& left, Route& right);
@@ -62,8 +79,8 @@ class RouteTable {
   [[nodiscard]] bool record_advert(Route& route, NeighborIndex neighbor, const RouteAdvert& advert);
   void clear_adverts(NeighborIndex neighbor);
   /// Drops the adverts that were not repeated since the last call. If none is left and the route
-  /// had no next hop in that time, removes it.
-  void expire_adverts(Route& route);
+  /// had no next hop in that time and has no demand, removes it.
+  void expire_adverts(Route& route, Instant now);
   Cost get_link_cost(NeighborIndex neighbor) const { return link_costs_[neighbor]; }
   void set_link_cost(NeighborIndex neighbor, Cost cost) { link_costs_[neighbor] = cost; }
 
@@ -87,13 +104,13 @@ class RouteTable {
  private:
   /// Separate arrays avoid 6 bytes of padding in each of the 1,024 adverts.
   struct Adverts {
-    std::array<Cost, kMaxPumpCount> costs;
-    std::array<Distance, kMaxPumpCount> distances;
+    std::array<Cost, kRouteCapacity> costs;
+    std::array<Distance, kRouteCapacity> distances;
   };
 
   NeighborSet advertisers_;
   PerNeighbor<Cost> link_costs_{};
-  StaticVector<Route, kMaxPumpCount> routes_;
+  StaticVector<Route, kRouteCapacity> routes_;
   PerNeighbor<Adverts> adverts_{};
 };
 

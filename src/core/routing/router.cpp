@@ -32,7 +32,7 @@ Router::Router(Environment& environment, Links& links, NeighborMonitor& monitor,
   home.active_until = kNever;
   if (identity.is_pump()) {
     home.cost = 0;
-    home.boot_tag = static_cast<BootTag>(1 + links.boot_id % UINT16_MAX);
+    home.boot_tag = static_cast<BootTag>(1 + links.boot_id % kMaxAdvertDetail);
     schedule_sequence(get_first_sequence(revocations.get_state().epoch));
   }
   follow_assignment();
@@ -46,7 +46,8 @@ void Router::handle_frame(const AuthenticatedFrame& frame) {
       // answer would leave the retraction in force, and the two nodes would never stop.
       const auto is_needed = [&](const RouteAdvert& advert) {
         const Route* route = table_.find_route(advert.pump_id);
-        return advert.cost == kInfiniteCost && route != nullptr && route->is_reachable() &&
+        return advert.cost == kInfiniteCost && !advert.is_out_of_scope && route != nullptr &&
+               route->get_offered_cost(environment_.get_time()) != kInfiniteCost &&
                route->distance.is_better_than(advert.distance);
       };
       if (std::ranges::any_of(*adverts, is_needed)) advertiser_.send_update(frame.sender.index);
@@ -81,13 +82,16 @@ void Router::handle_beacon_adverts(const Neighbor& sender, const RouteAdverts& a
 void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts) {
   update_link_cost(sender);
   for (RouteAdvert advert : adverts) {
+    if (advert.search_seconds > 0) handle_search(advert);
     Route* route = table_.find_route(advert.pump_id);
     if (!is_acceptable(advert, route) || is_excessive_jump(sender, advert, route)) {
       advert = {.pump_id = advert.pump_id};  // It still replaces the sender's earlier advert.
     } else if (route == nullptr) {
-      route = table_.add_route(advert.pump_id);
+      route = add_route(advert.pump_id, RoutePriority::kAdvertised);
     }
     if (route == nullptr) continue;
+    // The neighbours of a path in use provide its alternate next hops.
+    if (advert.is_in_use) record_demand(*route);
     if (!is_own(*route)) {
       if (table_.record_advert(*route, sender.index, advert)) {
         if (advert.cost == kInfiniteCost && route->next_hop == sender.index)
@@ -146,7 +150,10 @@ bool Router::is_improved_by(const RouteAdverts& adverts, std::int8_t snr_db) con
   return std::ranges::any_of(adverts, [&](const RouteAdvert& advert) {
     const Route* route = table_.find_route(advert.pump_id);
     if (advert.cost == kInfiniteCost || !is_acceptable(advert, route)) return false;
-    if (route == nullptr || !route->is_reachable()) return true;
+    if (route == nullptr || !route->is_reachable()) {
+      return (route != nullptr && route->is_in_scope(environment_.get_time())) ||
+             is_near(table_, advert.pump_id, advert.cost + quality.get_cost());
+    }
     return route->active_until == kNever &&
            advert.cost + quality.get_cost() + kSwitchThreshold < route->cost;
   });
@@ -171,9 +178,7 @@ void Router::stamp_rank(Packet& packet) const {
 void Router::validate_hop(const Neighbor& sender, const Packet& packet) {
   Route* route = table_.find_route(packet.destination);
   if (route == nullptr) return advertiser_.send_retraction(sender.index, packet.destination);
-  const Instant now = environment_.get_time();
-  if (!is_active(*route) && !route->is_reachable()) schedule_request(*route, now);
-  route->active_until = std::max(route->active_until, now + kActivityTimeout);
+  mark_in_use(*route);
 
   const bool is_rank_inverted = packet.is_sequence_odd == is_sequence_odd(route->distance) &&
                                 packet.rank <= route->distance.get_rank();
@@ -234,6 +239,7 @@ void Router::handle_state_change() {
     }
   }
   follow_assignment();
+  restart_searches();
 }
 
 void Router::follow_assignment() {
@@ -245,12 +251,13 @@ void Router::follow_assignment() {
     return;
   const bool was_reachable = home.is_reachable();
   Route* route = table_.find_route(pump_id);
-  if (route == nullptr) route = table_.add_route(pump_id);
+  if (route == nullptr) route = add_route(pump_id, RoutePriority::kRequired);
   if (route == nullptr) {
     table_.remove_route(home);
     home.pump_id = pump_id;
   } else {
     home.active_until = {};
+    record_demand(home);
     std::swap(request_deadlines_[0], request_deadlines_[table_.get_index(*route)]);
     table_.swap_routes(home, *route);
   }
@@ -269,6 +276,7 @@ void Router::update_route(Route& route) {
   if (route.is_reachable() != was_reachable) {
     route.request_count = 0;
     route.polled_neighbors.clear();
+    update_scope(route);
     announce_reachability(route);
     if (&route == &get_home_route()) environment_.observer.on_route_changed(route.is_reachable());
   } else if (route.cost + kMarginalCost < previous_cost) {
@@ -287,7 +295,7 @@ void Router::announce_reachability(const Route& route) {
   // Few neighbours means few other beacons to make up for a lost one.
   if (links_.neighbors.count_current_sessions() > kMaxUnicastNeighborCount) return;
   // A gained route cannot be in use yet by the distant controllers that wait for it.
-  if (!is_active(route) && !route.is_reachable()) return;
+  if (!is_active(route) && route.get_offered_cost(environment_.get_time()) == kInfiniteCost) return;
   const NeighborSet advertisers = table_.find_advertisers(route);
   for (const NeighborIndex index :
        route.is_reachable() ? links_.neighbors.get_sessions() - advertisers : advertisers) {
@@ -316,6 +324,7 @@ void Router::announce_renewal(const Route& route) {
 }
 
 void Router::announce_change(const Route& route) {
+  if (route.advertised_cost == kInfiniteCost && !route.is_in_scope(environment_.get_time())) return;
   const int change = std::abs(route.cost - route.advertised_cost);
   if ((route.advertised_cost == kInfiniteCost) == route.is_reachable()) {
     advertiser_.trigger_beacon(is_active(route) ? environment_.get_reply_timeout()
@@ -335,7 +344,8 @@ Instant Router::run_timers(Instant now) {
   if (now >= advance_at_) advance_sequence(now);
   if (now >= expire_at_) expire_unused_routes(now);
   if (now >= verify_at_) verify_next_hops(now);
-  return std::min({advance_at_, expire_at_, verify_at_});
+  if (now >= maintain_at_) maintain_required_routes(now);
+  return std::min({advance_at_, expire_at_, verify_at_, maintain_at_});
 }
 
 void Router::verify_next_hops(Instant now) {
@@ -370,7 +380,7 @@ void Router::expire_unused_routes(Instant now) {
   expire_at_ = now + kRouteExpiryInterval;
   for (Route& route : table_.get_routes()) {
     if (now < route.active_until) continue;
-    table_.expire_adverts(route);
+    table_.expire_adverts(route, now);
     if (route.is_reachable()) update_route(route);
   }
 }

@@ -27,6 +27,11 @@ class Router final : public FrameSource {
   /// Marks the route of an upward packet active, and corrects a sender whose adverts are stale.
   void validate_hop(const Neighbor& sender, const Packet& packet);
 
+  /// As Network::require_route().
+  void require_route(NodeId pump_id);
+  /// Requires the routes to `pump_ids` until the next call.
+  void set_standbys(std::span<const NodeId> pump_ids);
+
   void update_link_cost(const Neighbor& neighbor);
   /// Reports `evidence` to the NeighborMonitor, and applies the link's new cost at once.
   void report_failure(Neighbor& neighbor, Evidence evidence);
@@ -100,7 +105,22 @@ class Router final : public FrameSource {
   /// Keeps the pump ids that an insider invented from outliving it.
   void expire_unused_routes(Instant now);
 
+  /// Returns null, and counts a drop, if the table has no room.
+  Route* add_route(NodeId pump_id, RoutePriority priority);
+  void require_route_until(NodeId pump_id, CoarseInstant end_time);
+  void mark_in_use(Route& route);
+  /// Brings `route` into scope for kRouteDemandTimeout.
+  void record_demand(Route& route);
+  void handle_search(const RouteAdvert& advert);
+  void extend_search(Route& route, std::chrono::seconds lifetime);
+  void handle_keep_request(Route& route);
+  void update_scope(Route& route);
+  /// Searches for the required routes that are missing, and keeps the far ones.
+  void maintain_required_routes(Instant now);
+  void restart_searches();
+
   Instant earliest_request_at_ = kNever;
+  Instant maintain_at_{};
   Instant poll_at_{kBeaconInterval};
   Instant advance_at_ = kNever;  // Of a pump's own sequence number.
   Instant advanced_at_{};
@@ -114,10 +134,11 @@ class Router final : public FrameSource {
   Advertiser& advertiser_;
   NeighborSet awaiting_first_update_;
   bool is_sending_poll_ = false;
+  bool is_sending_keep_request_ = false;
   RateLimiter<kTransitRequestRate> transit_request_budget_;
   std::uint32_t sequence_jump_budget_ = kSequenceJumpBudget;
   std::size_t requesting_route_index_ = 0;
-  std::array<Instant, kMaxPumpCount> request_deadlines_;
+  std::array<Instant, kRouteCapacity> request_deadlines_;
 };
 
 }  // namespace fieldmesh

@@ -14,7 +14,9 @@ constexpr Duration kMaxRequestDelay = 32s;
 void Router::handle_request(const Neighbor& sender, const RouteRequest& request) {
   Route* route = table_.find_route(request.pump_id);
   if (route == nullptr) return advertiser_.send_retraction(sender.index, request.pump_id);
+  if (request.sequence == kKeepSequence) return handle_keep_request(*route);
   if (get_epoch(request.sequence) > revocations_.get_state().epoch) return;
+  if (!route->is_in_scope(environment_.get_time())) record_demand(*route);
   if (request.sequence == RouteSequence{} ||
       (route->is_reachable() && route->distance.get_sequence() >= request.sequence)) {
     return advertiser_.send_answer(sender.index);
@@ -85,7 +87,7 @@ NeighborSet Router::find_request_targets(const Route& route) const {
 }
 
 bool Router::is_starved(const Route& route) const {
-  if (!route.is_reachable()) return true;
+  if (!route.is_reachable()) return route.is_in_scope(environment_.get_time());
   if (!is_active(route)) return false;
   const auto cheapest = table_.find_cheapest(route, find_request_targets(route));
   return cheapest && table_.get_cost_via(route, *cheapest) + kSwitchThreshold < route.cost;
@@ -128,6 +130,7 @@ void Router::transmit_poll(Instant now) {
 }
 
 void Router::transmit_next(Instant now) {
+  is_sending_keep_request_ = false;
   is_sending_poll_ = now < earliest_request_at_;
   if (is_sending_poll_) return transmit_poll(now);
   auto* deadline = std::ranges::min_element(request_deadlines_);
@@ -140,10 +143,14 @@ void Router::transmit_next(Instant now) {
   const bool is_own_request = is_starved(route);
   const bool has_request = is_own_request || !route.requesters.empty();
   Neighbor& next_hop = links_.neighbors[route.next_hop];
-  if (std::exchange(route.is_retraction_unverified, false) && next_hop.state == LinkState::kReady) {
+  const bool is_unverified = std::exchange(route.is_retraction_unverified, false);
+  const bool is_keep_due = std::exchange(route.scope.is_keep_request_due, false);
+  if ((is_unverified || is_keep_due) && next_hop.state == LinkState::kReady) {
     if (has_request) schedule_request(route, now);
-    return links_.send_frame(next_hop, FrameType::kRouteRequest,
-                             encode_route_request({route.pump_id}));
+    is_sending_keep_request_ = !is_unverified;
+    return links_.send_frame(
+        next_hop, FrameType::kRouteRequest,
+        encode_route_request({route.pump_id, is_unverified ? RouteSequence{} : kKeepSequence}));
   }
   if (!has_request) return;
   if (&route != &get_home_route() && !transit_request_budget_.try_consume_token(now)) {
@@ -195,6 +202,7 @@ void Router::handle_transmit_result(Neighbor* neighbor, const TransmitResult& re
     return;
   }
   if (result.status == TransmitStatus::kSent) return;
+  route.scope.is_keep_request_due = is_sending_keep_request_ && route.is_reachable();
   if (neighbor != nullptr && !route.requesters.empty())
     report_failure(*neighbor, Evidence::kRouteRequest);
   if (route.request_count > 0) --route.request_count;

@@ -59,7 +59,7 @@ class HolderLedger {
   MessageStore& store_;
   /// Ordered by `begin`. An encoded entry takes at least 2 bytes.
   StaticVector<Entry, LedgerRecord::capacity() / 2> entries_;
-  StaticVector<NodeId, kMaxPumpCount> spilled_pump_ids_;
+  StaticVector<NodeId, kRouteCapacity> spilled_pump_ids_;
   bool has_changes_ = false;
 };
 

@@ -12,7 +12,7 @@
 
 namespace fieldmesh {
 
-using RevokedPumpIds = StaticVector<NodeId, kMaxPumpCount>;
+using RevokedPumpIds = StaticVector<NodeId, kRouteCapacity>;
 
 struct InboxCheckpoint {
   InboxCursor last_cursor{};

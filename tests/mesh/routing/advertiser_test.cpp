@@ -1,4 +1,4 @@
-// The beacons of a relay that has more routes than fit in one frame.
+// The beacons of a relay that has more routes in scope than fit in one frame.
 #include <gmock/gmock.h>
 
 #include "mesh/routing/relay_mesh.h"
@@ -12,8 +12,13 @@ constexpr std::uint32_t kOtherPumpCount = 29;
 class AdvertiserTest : public testing::Test, public RelayMesh {
  protected:
   AdvertiserTest() {
-    for (std::uint32_t index = 0; index < kOtherPumpCount; ++index)
-      advertise_route(parent, relay, kParentRank, kParentRank, NodeId{kFirstOtherPump + index});
+    for (std::uint32_t index = 0; index < kOtherPumpCount; ++index) {
+      const RouteAdverts adverts(std::array{RouteAdvert{.pump_id = NodeId{kFirstOtherPump + index},
+                                                        .distance = {RouteSequence{1}, kParentRank},
+                                                        .cost = kParentRank,
+                                                        .is_in_use = true}});
+      parent.send_frame(relay, FrameType::kRouteUpdate, encode_route_adverts(adverts));
+    }
     mesh.run_for(20s);
   }
 

@@ -62,7 +62,7 @@ TEST_F(StaleRouteTest, RemovedRoutesDoNotDelayARequest) {
 }
 
 TEST_F(StaleRouteTest, RequestAmongTheMostPumpsLeavesTimeForARepair) {
-  advertise_other_pumps(kMaxPumpCount - 2);
+  advertise_other_pumps(kRouteCapacity - 2);
   EXPECT_LE(measure_request_delay(), 32s);
 }
 

@@ -1,0 +1,163 @@
+// The part of Router that finds and keeps the routes to far pumps.
+#include "core/routing/router.h"
+
+namespace fieldmesh {
+namespace {
+
+using std::chrono::seconds;
+
+/// Each hop takes this from the lifetime of a search, which thus bounds its radius. Only its origin
+/// extends a search, so that it ends even though beacons repeat it in every direction.
+constexpr seconds kSearchLifetimePerHop = 8s;
+
+struct SearchStage {
+  seconds start;
+  int radius;
+};
+/// The first stage repairs a broken path, and the last one reaches every node.
+constexpr std::array<SearchStage, 3> kSearchStages{{{0s, 4}, {4s, 32}, {16s, kMaxHopCount}}};
+static_assert((kMaxHopCount + 1) * kSearchLifetimePerHop <= seconds(kMaxAdvertDetail));
+
+/// A close pump that is lost has usually failed, and otherwise returns without a search.
+constexpr seconds kClosePumpSearchDelay = 30s;
+/// Two keep requests fit in kActivityTimeout. A relay passes on one in half this time.
+constexpr seconds kKeepRequestInterval = 40s;
+
+constexpr seconds get_search_lifetime(int radius) { return (radius + 1) * kSearchLifetimePerHop; }
+
+}  // namespace
+
+Route* Router::add_route(NodeId pump_id, RoutePriority priority) {
+  Route* route = table_.add_route(pump_id, priority, environment_.get_time());
+  if (route == nullptr) environment_.count_drop(DropReason::kRouteTableFull);
+  return route;
+}
+
+void Router::require_route(NodeId pump_id) {
+  require_route_until(pump_id, to_coarse_instant(environment_.get_time() + kRouteDemandTimeout));
+}
+
+void Router::set_standbys(std::span<const NodeId> pump_ids) {
+  for (Route& route : table_.get_routes()) {
+    if (route.scope.required_until == CoarseInstant::max()) route.scope.required_until = {};
+  }
+  for (const NodeId pump_id : pump_ids) require_route_until(pump_id, CoarseInstant::max());
+}
+
+void Router::require_route_until(NodeId pump_id, CoarseInstant end_time) {
+  Route* route = table_.find_route(pump_id);
+  if (route == nullptr && pump_id != kNoNode && pump_id != environment_.own_id &&
+      !revocations_.is_revoked(pump_id))
+    route = add_route(pump_id, RoutePriority::kRequired);
+  if (route == nullptr) return;
+  if (environment_.get_time() >= route->scope.required_until) maintain_at_ = {};
+  route->scope.required_until = std::max(route->scope.required_until, end_time);
+}
+
+void Router::mark_in_use(Route& route) {
+  const Instant now = environment_.get_time();
+  if (!is_active(route) && !route.is_reachable()) schedule_request(route, now);
+  route.active_until = std::max(route.active_until, now + kActivityTimeout);
+  record_demand(route);
+}
+
+void Router::record_demand(Route& route) {
+  route.scope.demanded_until = to_coarse_instant(environment_.get_time() + kRouteDemandTimeout);
+}
+
+void Router::handle_search(const RouteAdvert& advert) {
+  const seconds lifetime =
+      std::min(seconds(advert.search_seconds), get_search_lifetime(kMaxHopCount)) -
+      kSearchLifetimePerHop;
+  Route* route = table_.find_route(advert.pump_id);
+  if (route != nullptr && route->is_reachable()) {
+    record_demand(*route);
+    if (route->advertised_cost == kInfiniteCost)
+      advertiser_.trigger_beacon(environment_.get_reply_timeout());
+    return;
+  }
+  if (lifetime <= 0s || advert.pump_id == environment_.own_id ||
+      revocations_.is_revoked(advert.pump_id))
+    return;
+  if (route == nullptr) route = add_route(advert.pump_id, RoutePriority::kSearched);
+  if (route != nullptr) extend_search(*route, lifetime);
+}
+
+void Router::extend_search(Route& route, seconds lifetime) {
+  const Instant now = environment_.get_time();
+  const seconds remaining(route.scope.get_search_seconds(now));
+  if (lifetime <= remaining) return;
+  route.scope.searched_until = to_coarse_instant(now + lifetime);
+  if (lifetime <= 2 * remaining) return;
+  route.scope.has_new_search = true;
+  advertiser_.trigger_beacon(environment_.get_reply_timeout());
+  // Its adverts may be unfeasible, which no other node can see.
+  if (remaining == 0s && !table_.find_advertisers(route).empty()) schedule_request(route, now);
+}
+
+void Router::handle_keep_request(Route& route) {
+  const Instant now = environment_.get_time();
+  if (route.scope.proximity == Proximity::kClose) return;
+  mark_in_use(route);
+  if (!route.is_reachable() || now - route.scope.keep_requested_at < kKeepRequestInterval / 2)
+    return;
+  route.scope.keep_requested_at = to_coarse_instant(now);
+  route.scope.is_keep_request_due = true;
+  schedule_request(route, now);
+}
+
+void Router::update_scope(Route& route) {
+  const Instant now = environment_.get_time();
+  RouteScope& scope = route.scope;
+  const bool was_close = scope.proximity == Proximity::kClose;
+  update_proximities(table_);
+  maintain_at_ = {};
+  if (route.is_reachable()) {
+    if (now < scope.searched_until) {
+      record_demand(route);
+      advertiser_.trigger_beacon(environment_.get_reply_timeout());
+    }
+    scope.searched_until = scope.search_starts_at = {};
+  } else if (was_close) {
+    scope.search_starts_at = to_coarse_instant(now + kClosePumpSearchDelay);
+  } else if (is_active(route) && is_scope_limited(table_)) {
+    extend_search(route, get_search_lifetime(kSearchStages[0].radius));
+  }
+}
+
+void Router::maintain_required_routes(Instant now) {
+  maintain_at_ = kNever;
+  const bool is_limited = is_scope_limited(table_);
+  for (Route& route : table_.get_routes()) {
+    RouteScope& scope = route.scope;
+    const bool is_home = route.active_until == kNever;
+    if (!is_home && now >= scope.required_until) {
+      scope.search_starts_at = {};
+    } else if (route.is_reachable()) {
+      // The controller's own segments keep the home route.
+      if (is_home || !is_limited) continue;
+      if (now - scope.keep_requested_at >= kKeepRequestInterval) handle_keep_request(route);
+      maintain_at_ = std::min(maintain_at_, now + kKeepRequestInterval / 4);
+    } else if (is_limited) {
+      if (scope.search_starts_at == CoarseInstant{}) scope.search_starts_at = to_coarse_instant(now);
+      maintain_at_ = std::min(maintain_at_, now + kKeepRequestInterval);
+      for (const auto& [start, radius] : kSearchStages) {
+        const Instant starts_at = scope.search_starts_at + start;
+        if (now >= starts_at) {
+          extend_search(route, get_search_lifetime(radius));
+        } else {
+          maintain_at_ = std::min(maintain_at_, starts_at);
+        }
+      }
+    }
+  }
+}
+
+void Router::restart_searches() {
+  // A revoked node may have started any of them. The others are repeated by their origins.
+  for (Route& route : table_.get_routes())
+    route.scope.searched_until = route.scope.search_starts_at = {};
+  maintain_at_ = {};
+}
+
+}  // namespace fieldmesh
