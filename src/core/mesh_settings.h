@@ -35,9 +35,9 @@ enum class DropReason : std::uint8_t {
 
 /// Indexed by DropReason.
 inline constexpr std::array<std::string_view, 14> kDropReasonNames{
-    "malformed",  "revoked",         "unknown_neighbor", "unknown_key",  "bad_tag",
-    "replay",     "bad_certificate", "bad_order",        "rate_limited", "no_route",
-    "queue_full", "hop_limit",       "duplicate", "route_table_full"};
+    "malformed",  "revoked",         "unknown_neighbor", "unknown_key",     "bad_tag",
+    "replay",     "bad_certificate", "bad_order",        "rate_limited",    "no_route",
+    "queue_full", "hop_limit",       "duplicate",        "route_table_full"};
 
 using DropCounts = std::array<std::uint32_t, kDropReasonNames.size()>;
 

@@ -85,8 +85,13 @@ local function read_advert(reader)
   reader:read_field("advert.counter", 3)
   reader:read_field("advert.rank", 2)
   local cost = reader:read_field("advert.cost", 2):uint()
-  reader:read_field("advert.boot_tag", 2)
-  if cost == RETRACTED_COST then return ("pump %d retracted"):format(pump) end
+  local is_retraction = cost == RETRACTED_COST
+  local detail = reader:read_range(2)
+  reader.tree:add(fields[is_retraction and "advert.out_of_scope" or "advert.in_use"], detail,
+    detail:bitfield(0, 1))
+  reader.tree:add(fields[is_retraction and "advert.search_s" or "advert.boot_tag"], detail,
+    detail:bitfield(1, 15))
+  if is_retraction then return ("pump %d retracted"):format(pump) end
   return ("pump %d at %.1f transmissions"):format(pump, cost / COST_PER_TRANSMISSION)
 end
 
@@ -253,7 +258,10 @@ define_field("uint24", "advert.epoch", "Sequence epoch")
 define_field("uint24", "advert.counter", "Sequence counter")
 define_field("uint16", "advert.rank", "Rank")
 define_field("uint16", "advert.cost", "Cost")
+define_field("uint8", "advert.in_use", "In use")
 define_field("uint16", "advert.boot_tag", "Boot tag")
+define_field("uint8", "advert.out_of_scope", "Out of scope")
+define_field("uint16", "advert.search_s", "Search lifetime (s)")
 define_field("uint32", "epoch", "Epoch")
 define_field("bytes", "commitment", "Key commitment")
 define_field("uint16", "token.index", "Token index")

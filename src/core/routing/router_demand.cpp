@@ -139,7 +139,8 @@ void Router::maintain_required_routes(Instant now) {
       if (now - scope.keep_requested_at >= kKeepRequestInterval) handle_keep_request(route);
       maintain_at_ = std::min(maintain_at_, now + kKeepRequestInterval / 4);
     } else if (is_limited) {
-      if (scope.search_starts_at == CoarseInstant{}) scope.search_starts_at = to_coarse_instant(now);
+      if (scope.search_starts_at == CoarseInstant{})
+        scope.search_starts_at = to_coarse_instant(now);
       maintain_at_ = std::min(maintain_at_, now + kKeepRequestInterval);
       for (const auto& [start, radius] : kSearchStages) {
         const Instant starts_at = scope.search_starts_at + start;

@@ -65,7 +65,8 @@ TEST(RouteTable, CostSaturates) {
 
 TEST(RouteTable, FullTableReplacesOnlyAnUnreachableRouteOtherThanTheFirst) {
   RoutingNode node;
-  for (std::uint32_t id = 2; id <= kRouteCapacity; ++id) node.table.add_route(NodeId{id})->cost = 16;
+  for (std::uint32_t id = 2; id <= kRouteCapacity; ++id)
+    node.table.add_route(NodeId{id})->cost = 16;
   EXPECT_EQ(node.table.add_route(NodeId{100}), nullptr);
   node.table.find_route(NodeId{7})->cost = kInfiniteCost;
   EXPECT_NE(node.table.add_route(NodeId{100}), nullptr);
