@@ -44,6 +44,8 @@ A restarted node needs six frames in a row for the key, so the next gain needs a
 Late nodes in the idle yard fell from 16 to 7 on 12 seeds, but only from 60 to 51 on 60 fresh ones, and in the overloaded yard from 83 to 70 on 16.
 That is within the error, so it was not kept. The same rule for replies gave 49 instead of 39 in the overloaded yard.
 
+**The shorter exchange** is the [introduction](handshake-introduction.md). It leaves 65 late nodes of 480 instead of 208 in the overloaded yard, and 8 instead of 36 in the idle one.
+
 **Test.** `test_edge_of_an_overloaded_yard_adopts_in_time`, an expected failure.
 
 ## A flood of hellos in the name of the only new neighbour

@@ -45,3 +45,11 @@ revocation was signed and never submitted. An emptied pump that reaches only one
 **Narrowed.** [Every start now waits for witnesses](safe-start.md), so a rolled-back pump needs a whole quorum of thieves, and an emptied one with a site list needs
 a majority of its listed controllers. The first two rows of the table remain, and `status` then says that the revocations are unconfirmed. The expected failure is now
 `test_empty_pump_with_an_old_site_list_refuses_a_thief_with_an_empty_disk`.
+
+**Options for the second row,** none of them built:
+
+| Option | Why not |
+| --- | --- |
+| Every empty pump waits for a majority of its site list, or for 8 controllers | The installation guide gives each pump its list first. The first controllers of every new farm would then report nothing until `confirm-restore`, although 0.3.0 serves them. |
+| Wait only if the site list is old | The list has no time, so that a recovered authority writes identical files, and copying resets the file's. |
+| Store readings, but send no opens | The thief's readings are still stored, and an installer cannot test the first valve. |

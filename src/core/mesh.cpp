@@ -11,7 +11,7 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       client_(client),
       links_(environment_, platform.radio),
       confirmer_(links_),
-      handshake_(environment_, links_),
+      handshake_(environment_, links_, reconciler_),
       key_manager_(environment_, platform.flash, revocations, links_, *this),
       order_fetcher_(environment_, links_, revocations),
       reconciler_(environment_, links_, monitor_, key_manager_, order_fetcher_),

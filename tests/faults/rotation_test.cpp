@@ -135,7 +135,10 @@ TEST_P(RotationTest, KeyOfferOvertakesQueuedPackets) {
   mesh.restrict_to_chain();
   mesh.simulation.run_until(19990ms);
   mesh.set_link_blocked(kRelay, kPump, true);
-  mesh.simulation.run_until(20805ms);  // During the signature check.
+  // Until the signature check begins, which another public-key operation can delay.
+  for (Duration time = 20805ms; time < 21s && mesh.get_status(kRelay).state.epoch == Epoch{};
+       time += 1ms)
+    mesh.simulation.run_until(time);
   const MeshStatus status = mesh.get_status(kRelay);
   ASSERT_EQ(status.state.epoch, Epoch{1});
   ASSERT_GE(status.queued_packet_count, 6U);

@@ -9,7 +9,7 @@ ScriptedDevice::ScriptedDevice(TestMesh& test_mesh, NodeId node_id)
     : TestDevice(test_mesh, node_id),
       environment_(get_platform(), identity, mesh.settings, *this),
       links_(environment_, *this),
-      handshake_(environment_, links_),
+      handshake_(environment_, links_, statuses_),
       initial_state_(RevocationLog(flash, mesh.crypto, identity.root_key, *this).get_state()) {
   links_.keys.current.push_back(
       bind_key(mesh.crypto, Epoch{0}, initial_state_.digest, identity.initial_epoch_key));

@@ -5,6 +5,7 @@
 #include "core/link/links.h"
 #include "core/routing/packet.h"
 #include "mesh/node_device.h"
+#include "mesh/silent_status_exchange.h"
 
 namespace fieldmesh::test {
 
@@ -46,6 +47,7 @@ class ScriptedDevice final : public TestDevice, private Observer {
 
   Environment environment_;
   Links links_;
+  SilentStatusExchange statuses_;
   Handshake handshake_;
   RevocationState initial_state_;
   NeighborSet querying_neighbors_;

@@ -179,12 +179,14 @@ local function read_hello(reader)
   reader:read_field("demand", 1)
   reader:read_field("phase", 2)
   reader:read_field("session_name", 8)
+  reader:read_field("epoch", 3)
 end
 
 local function read_hello_reply(reader)
   reader:read_field("nonce", 16)
   read_certificate(reader:read_subtree("Certificate", CERTIFICATE_BYTES))
   reader:read_field("session_name", 8)
+  reader:read_field("epoch", 3)
   reader:read_field("tag", TAG_BYTES)
 end
 

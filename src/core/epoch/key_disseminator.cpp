@@ -115,12 +115,17 @@ void KeyDisseminator::send_statuses(std::size_t max_common_count) {
   // Anyone can send an offer in a neighbour's name, so the last repair ignores the coverage.
   const NeighborSet candidates =
       phase_ == Phase::kRepairAll ? links_.neighbors.get_sessions() : find_unserved(UINT8_MAX);
+  NeighborSet silent;
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    if (links_.neighbors[index].heard_at <= adopted_at_) silent.insert(index);
+  }
   for (const NeighborIndex index : candidates) {
     const Neighbor& neighbor = links_.neighbors[index];
-    const bool has_shown_key = links_.keys.current.size() == 1 && neighbor.heard_at > adopted_at_;
+    const bool has_shown_key = links_.keys.current.size() == 1 && !silent.contains(index);
     if (has_shown_key || !neighbor.is_alive()) continue;
-    // The common neighbours draw too, and across a bridge there are none.
-    const NeighborSet common = links_.neighbors.find_matching(neighbor.live_neighbors);
+    // The common neighbours that have the key draw too, and across a bridge there are none.
+    NeighborSet common = links_.neighbors.find_matching(neighbor.live_neighbors);
+    if (max_common_count == kNeighborCapacity) common = common - silent;
     if (common.size() <= max_common_count &&
         environment_.draw_index(1 + common.size()) < kStatusRedundancy)
       monitor_.schedule_status(index);

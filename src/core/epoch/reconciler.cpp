@@ -7,6 +7,8 @@ namespace {
 constexpr int kSettleReplyTimeouts = 8;
 /// Bounds the delay that an insider can cause by claiming an epoch that it cannot prove.
 constexpr Duration kMaxReconciliationTime = 20s;
+/// A forged hello can cause an introduction, so a longer order waits for a request.
+constexpr std::uint8_t kMaxUnrequestedChunkCount = 3;
 
 }  // namespace
 
@@ -34,8 +36,9 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   const bool has_caught_up = is_ready && ahead_.contains(index);
   const RevocationState& state = key_manager_.get_state();
   const bool is_behind = status->epoch < state.epoch;
-  for (NeighborSet* set : {&ahead_, &same_state_}) set->erase(index);
+  for (NeighborSet* set : {&ahead_, &behind_, &same_state_}) set->erase(index);
   if (status->epoch > state.epoch) ahead_.insert(index);
+  if (is_behind) behind_.insert(index);
   if (status->digest == state.digest) same_state_.insert(index);
   fetcher_.handle_status(sender, *status);
 
@@ -69,6 +72,7 @@ bool Reconciler::receive_key(Neighbor& sender, const StatusMessage& status) {
 void Reconciler::handle_link_change(const LinkEvent& event) {
   const NeighborIndex index = event.index;
   if (!event.is_alive()) ahead_.erase(index);
+  if (!event.has_session() || event.state == LinkState::kReady) behind_.erase(index);
   // A neighbour that has caught up with this node may show it by traffic instead of a status.
   if (event.state == LinkState::kReady &&
       links_.neighbors[index].session.highest_epoch == key_manager_.get_state().epoch) {
@@ -108,11 +112,36 @@ void Reconciler::check_reconciliation(Instant now) {
   reconciliation_check_at_ = is_reconciled_ ? kNever : now + settle_time;
 }
 
-FrameBuffer Reconciler::seal_status(Neighbor& neighbor, bool is_query) {
-  const NeighborIndex index = neighbor.index;
+Burst Reconciler::seal_statuses(Neighbor& neighbor, bool is_query) {
+  Burst frames;
+  if (behind_.contains(neighbor.index)) append_newest_order(neighbor, frames);
+  frames.push_back(seal_status(neighbor, is_query));
+  return frames;
+}
+
+void Reconciler::append_introduction(Neighbor& neighbor, Epoch neighbor_epoch, Burst& frames) {
+  if (neighbor_epoch < get_epoch()) append_newest_order(neighbor, frames);
+  frames.push_back(seal_status(neighbor, false, neighbor.quality.get_signal()));
+}
+
+void Reconciler::append_newest_order(Neighbor& neighbor, Burst& frames) {
+  const RevocationLog& revocations = key_manager_.get_revocations();
+  if (revocations.get_order_count() == 0) return;
+  const std::size_t order_index = revocations.get_order_count() - 1;
+  if (revocations.read_chunk(order_index, kMaxUnrequestedChunkCount)) return;
+  for (ExpectedChunk position{revocations.get_order_id(order_index), 0};
+       const auto chunk = revocations.read_chunk(order_index, position.chunk_index);
+       ++position.chunk_index) {
+    frames.push_back(
+        links_.cipher.seal_frame(neighbor, FrameType::kOrderChunk,
+                                 encode_order_chunk_message({get_epoch(), position, *chunk})));
+  }
+}
+
+FrameBuffer Reconciler::seal_status(Neighbor& neighbor, bool is_query, std::int8_t snr_db) {
   const RevocationState& state = key_manager_.get_state();
   StatusMessage status{.is_query = is_query,
-                       .snr_db = received_snr_db_[index],
+                       .snr_db = snr_db,
                        .boot_id = links_.boot_id,
                        .beacon_counter = links_.beacon_counter,
                        .epoch = state.epoch,

@@ -27,16 +27,20 @@ class Reconciler final : public StatusExchange {
 
   Instant run_timers(Instant now);
 
-  FrameBuffer seal_status(Neighbor& neighbor, bool is_query);
-  Burst seal_statuses(Neighbor& neighbor, bool is_query) override {
-    return Burst(std::array{seal_status(neighbor, is_query)});
+  FrameBuffer seal_status(Neighbor& neighbor, bool is_query) {
+    return seal_status(neighbor, is_query, received_snr_db_[neighbor.index]);
   }
+  /// The newest order precedes the status if the neighbour has reported a lower epoch.
+  Burst seal_statuses(Neighbor& neighbor, bool is_query) override;
+  void append_introduction(Neighbor& neighbor, Epoch neighbor_epoch, Burst& frames) override;
   Epoch get_epoch() const override { return key_manager_.get_state().epoch; }
   bool is_receiving_orders() const override { return fetcher_.is_following_flood(); }
   bool is_fetching_orders() const override { return fetcher_.is_active(); }
 
  private:
   bool receive_key(Neighbor& sender, const StatusMessage& status);
+  FrameBuffer seal_status(Neighbor& neighbor, bool is_query, std::int8_t snr_db);
+  void append_newest_order(Neighbor& neighbor, Burst& frames);
   void check_reconciliation(Instant now);
 
   bool is_reconciled_ = false;
@@ -50,6 +54,7 @@ class Reconciler final : public StatusExchange {
   OrderFetcher& fetcher_;
   NeighborSet same_state_;  // Reported the node's current state.
   NeighborSet ahead_;       // Reported a higher epoch.
+  NeighborSet behind_;      // Reported a lower one.
   PerNeighbor<std::int8_t> received_snr_db_{};
 };
 

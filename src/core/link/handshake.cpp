@@ -117,6 +117,7 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   const LinkDemand demand{reader.read_u8()};
   const std::uint16_t phase_offset = reader.read_u16();
   const auto session_name = reader.read_array<Tag>();
+  const Epoch epoch{reader.read_u24()};
   if (!reader.is_complete()) return environment_.count_drop(DropReason::kMalformed);
 
   const NodeId id = frame.header.source;
@@ -137,8 +138,8 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   const Neighbor& neighbor = find_or_add_neighbor(id);
   Peer& peer = peers_[neighbor.index];
   peer.reserved_until = received_at + 4 * environment_.get_reply_timeout();
-  const Hello hello{peer_nonce, links_.duty_cycle.decode_phase(phase_offset, received_at),
-                    demand != LinkDemand::kOptional && snr_db < kRobustSnrDb};
+  const Hello hello{peer_nonce, links_.duty_cycle.decode_phase(phase_offset, received_at), epoch,
+                    snr_db, demand != LinkDemand::kOptional && snr_db < kRobustSnrDb};
   if (peer.is_answer_pending && peer_nonce != peer.pending_nonce) {
     peer.queued_hello = hello;
   } else {
@@ -151,6 +152,8 @@ void Handshake::schedule_reply(const Neighbor& neighbor, const Hello& hello) {
   peer.pending_nonce = hello.nonce;
   peer.needs_weak_link = hello.needs_weak_link;
   peer.sampled_at = hello.sampled_at;
+  peer.epoch = hello.epoch;
+  peer.snr_db = hello.snr_db;
   schedule_frame(neighbor, FrameType::kHelloReply);
 }
 
@@ -167,6 +170,7 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   const auto peer_nonce = reader.read_array<HandshakeNonce>();
   const ByteView certificate = reader.read_view(is_reply ? kCertificateBytes : 0);
   const Tag session_name = is_reply ? reader.read_array<Tag>() : Tag{};
+  const Epoch epoch{is_reply ? reader.read_u24() : 0};
   const ByteView tag = reader.read_view(kTagBytes);
   if (!reader.is_complete()) return environment_.count_drop(DropReason::kMalformed);
 
@@ -181,7 +185,7 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   }
   if (!peer.static_secret) return;
 
-  const LinkSession session =
+  LinkSession session =
       derive_link_session(environment_.crypto, *peer.static_secret,
                           {environment_.own_id, peer.own_nonce}, {neighbor->id, peer_nonce});
   const Tag expected_tag = compute_handshake_tag(environment_.crypto, session,
@@ -192,7 +196,9 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
 
   peer.pending_nonce = peer.own_nonce;
   peer.needs_weak_link = peer.demand != LinkDemand::kOptional && snr_db < kRobustSnrDb;
+  peer.epoch = epoch;
   environment_.entropy.fill_random(peer.own_nonce);
+  session.send_counter = std::exchange(peer.send_counter, 0);
   get_budget(snr_db).steps.refund_tokens(1);
   first_contact_budget_.refund_tokens(1);
   peer.reply_budget = {};
@@ -208,32 +214,54 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
 }
 
 void Handshake::transmit_next(Instant now) {
-  const Neighbor& neighbor = neighbors_[schedule_.pop_earliest()];
+  Neighbor& neighbor = neighbors_[schedule_.pop_earliest()];
   Peer& peer = peers_[neighbor.index];
   if (neighbor.id == kNoNode) return;
   if (peer.pending_type == FrameType::kHello) return schedule_.defer_attempt(neighbor.index);
 
-  Crypto& crypto = environment_.crypto;
-  FrameBuffer frame =
-      encode_frame_header({peer.pending_type, environment_.own_id, neighbor.id, kNoKeyId});
-  Writer writer(frame);
-  if (peer.pending_type == FrameType::kHelloReply && peer.static_secret) {
+  const bool is_reply = peer.pending_type == FrameType::kHelloReply;
+  if (is_reply ? !peer.static_secret : !neighbor.has_session()) return finish_answer(neighbor);
+  if (is_reply)
     peer.needs_weak_link = peer.needs_weak_link && weak_reply_budget_.try_consume_token(now);
-    const LinkSession session =
-        derive_link_session(crypto, *peer.static_secret, {environment_.own_id, peer.own_nonce},
-                            {neighbor.id, peer.pending_nonce});
-    writer.write_bytes(peer.own_nonce)
-        .write_bytes(encode_certificate(environment_.identity.certificate))
-        .write_bytes(compute_session_name(neighbor));
-    writer.write_bytes(compute_handshake_tag(crypto, session, frame));
-  } else if (peer.pending_type == FrameType::kHelloConfirm) {
-    if (!neighbor.has_session()) return finish_answer(neighbor);
-    writer.write_bytes(peer.pending_nonce);
-    writer.write_bytes(compute_handshake_tag(crypto, neighbor.session, frame));
-  }
   links_.transmitter.send_handshake(
-      neighbor, frame, peer.sampled_at,
+      neighbor, is_reply ? build_reply(neighbor) : build_confirmation(neighbor), peer.sampled_at,
       peer.is_weak_answer() ? StrobeLength::kLong : StrobeLength::kShort);
+}
+
+Burst Handshake::build_reply(const Neighbor& neighbor) {
+  Peer& peer = peers_[neighbor.index];
+  // The hello may be forged, so its session replaces nothing yet.
+  Neighbor candidate = neighbor;
+  candidate.state = LinkState::kMismatched;
+  candidate.quality.set_signal(peer.snr_db);
+  candidate.session =
+      derive_link_session(environment_.crypto, peer.static_secret.value_or(SymmetricKey{}),
+                          {environment_.own_id, peer.own_nonce}, {neighbor.id, peer.pending_nonce});
+  Burst frames;
+  frames.push_back(
+      encode_frame_header({FrameType::kHelloReply, environment_.own_id, neighbor.id, kNoKeyId}));
+  Writer writer(frames[0]);
+  writer.write_bytes(peer.own_nonce)
+      .write_bytes(encode_certificate(environment_.identity.certificate))
+      .write_bytes(compute_session_name(neighbor))
+      .write_u24(to_underlying(statuses_.get_epoch()));
+  writer.write_bytes(compute_handshake_tag(environment_.crypto, candidate.session, frames[0]));
+  candidate.session.send_counter = peer.send_counter;
+  statuses_.append_introduction(candidate, peer.epoch, frames);
+  peer.send_counter = align_counter(candidate.session.send_counter);
+  return frames;
+}
+
+Burst Handshake::build_confirmation(Neighbor& neighbor) {
+  const Peer& peer = peers_[neighbor.index];
+  Burst frames;
+  frames.push_back(
+      encode_frame_header({FrameType::kHelloConfirm, environment_.own_id, neighbor.id, kNoKeyId}));
+  Writer writer(frames[0]);
+  writer.write_bytes(peer.pending_nonce);
+  writer.write_bytes(compute_handshake_tag(environment_.crypto, neighbor.session, frames[0]));
+  statuses_.append_introduction(neighbor, peer.epoch, frames);
+  return frames;
 }
 
 void Handshake::transmit_background_frame(Instant /*now*/) {
@@ -254,8 +282,9 @@ void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> stro
       .write_bytes(encode_certificate(environment_.identity.certificate))
       .write_u8(to_underlying(peer.demand))
       .write_u16(links_.duty_cycle.encode_own_phase(peer.sampled_at))
-      .write_bytes(compute_session_name(neighbor));
-  links_.transmitter.send_handshake(neighbor, frame, strobe_at, length);
+      .write_bytes(compute_session_name(neighbor))
+      .write_u24(to_underlying(statuses_.get_epoch()));
+  links_.transmitter.send_handshake(neighbor, Burst(std::span(&frame, 1)), strobe_at, length);
 }
 
 void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {

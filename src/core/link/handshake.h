@@ -1,8 +1,11 @@
 // The neighbour handshake: static-static X25519 with a nonce and a key confirmation from each side.
 //
-//   A -> B  kHello         nonce A, certificate A, demand, A's sample phase, A's session name
-//   B -> A  kHelloReply    nonce B, certificate B, B's session name, tag
-//   A -> B  kHelloConfirm  nonce A, tag
+//   A -> B  kHello         nonce A, certificate A, demand, A's sample phase, A's session name,
+//   epoch B -> A  kHelloReply    nonce B, certificate B, B's session name, epoch, tag A -> B
+//   kHelloConfirm  nonce A, tag
+//
+// An introduction follows the reply and the confirmation. Only A can open that of the reply, so B
+// need not wait for A's proof.
 //
 // A node keeps its nonce for a neighbour until a session uses it. A replayed hello therefore
 // changes no state, and a replayed reply or confirmation fails its tag. A node ignores a hello or
@@ -14,6 +17,7 @@
 #include "core/link/link_keys.h"
 #include "core/link/links.h"
 #include "core/link/neighbor_schedule.h"
+#include "core/link/status_exchange.h"
 
 namespace fieldmesh {
 
@@ -25,11 +29,12 @@ enum class LinkDemand : std::uint8_t {
 
 class Handshake final : public FrameSource {
  public:
-  Handshake(Environment& environment, Links& links)
+  Handshake(Environment& environment, Links& links, StatusExchange& statuses)
       : schedule_(environment),
         environment_(environment),
         links_(links),
-        neighbors_(links.neighbors) {}
+        neighbors_(links.neighbors),
+        statuses_(statuses) {}
 
   /// Starts a handshake with a node that was heard without a session, if the link is worth it.
   void request_session(NodeId id, std::int8_t snr_db, LinkDemand demand,
@@ -42,6 +47,11 @@ class Handshake final : public FrameSource {
                                    std::optional<Instant> sampled_at);
   /// Sends one hello now, if the table has room for the link. The Transmitter must be idle.
   void send_required_hello(const Neighbor& neighbor);
+  /// True while the neighbour probably lacks the session that this node has started.
+  bool is_confirming(const Neighbor& neighbor) const {
+    const Peer& peer = peers_[neighbor.index];
+    return peer.is_answer_pending && peer.pending_type == FrameType::kHelloConfirm;
+  }
   /// The caller has checked that the source is not revoked.
   void handle_frame(const Frame& frame, std::int8_t snr_db, Instant received_at);
 
@@ -63,6 +73,8 @@ class Handshake final : public FrameSource {
   struct Hello {
     HandshakeNonce nonce{};
     std::optional<Instant> sampled_at;
+    Epoch epoch{};
+    std::int8_t snr_db = 0;
     bool needs_weak_link = false;
   };
 
@@ -78,6 +90,12 @@ class Handshake final : public FrameSource {
     HandshakeNonce own_nonce{};
     /// What the pending frame needs: the peer's nonce for a reply, ours as used for a confirmation.
     HandshakeNonce pending_nonce{};
+    /// The next frame counter of any session with `own_nonce`. A replayed hello gives the same keys
+    /// again, so the introductions of all replies share it.
+    std::uint32_t send_counter = 0;
+    /// These two are from the frame that the pending one answers.
+    Epoch epoch{};
+    std::int8_t snr_db = 0;
     /// The last hello that arrived during another answer. Anyone can forge one, so it waits.
     std::optional<Hello> queued_hello;
     FrameType pending_type = FrameType::kHello;
@@ -98,6 +116,8 @@ class Handshake final : public FrameSource {
   void schedule_reply(const Neighbor& neighbor, const Hello& hello);
   /// Ends the attempts of a reply or confirmation, and answers the queued hello.
   void finish_answer(const Neighbor& neighbor);
+  Burst build_reply(const Neighbor& neighbor);
+  Burst build_confirmation(Neighbor& neighbor);
   void send_hello(const Neighbor& neighbor, std::optional<Instant> strobe_at, StrobeLength length);
   unsigned get_attempt_limit(const Peer& peer) const;
   bool meets_snr_threshold(std::int8_t snr_db, LinkDemand demand) const;
@@ -118,6 +138,7 @@ class Handshake final : public FrameSource {
   Environment& environment_;
   Links& links_;
   NeighborTable& neighbors_;
+  StatusExchange& statuses_;
   /// A first contact cannot be authenticated cheaply. Budgets are separate per signal strength,
   /// so a flood from one transmitter does not use up those of most honest nodes.
   std::array<Budget, kSignalClassCount> budgets_{};

@@ -27,6 +27,7 @@ void NeighborMonitor::report_evidence(Neighbor& neighbor, Evidence evidence) {
   if (!neighbor.has_session()) return;
   switch (evidence) {
     case Evidence::kTraffic:
+      if (introduced_.contains(neighbor.index)) reset_phase(neighbor.index);
       if (!neighbor.is_alive() || neighbor.session.highest_epoch == statuses_.get_epoch())
         links_.neighbors.set_state(neighbor, LinkState::kReady);
       return;
@@ -134,6 +135,8 @@ void NeighborMonitor::handle_status(Neighbor& sender, const StatusOutcome& outco
   if (!outcome.is_ready || !sender.is_alive()) sender.quality.clear_failures();
   unanswered_.erase(index);
   if (!outcome.is_catching_up) required_.erase(index);
+  // The sender's radio would acknowledge traffic that it cannot open before the confirm.
+  if (outcome.is_ready && handshake_.is_confirming(sender)) return introduced_.insert(index);
   // During a catch-up, queries would only compete with it. The end that is behind reports its key.
   if (outcome.is_ready || outcome.is_catching_up) {
     reset_phase(index);
@@ -190,6 +193,7 @@ void NeighborMonitor::raise_phase(NeighborIndex index, Phase phase, Instant dead
 
 void NeighborMonitor::reset_phase(NeighborIndex index) {
   phases_[index] = Phase::kIdle;
+  introduced_.erase(index);
   schedule_.cancel_timer(index);
 }
 
@@ -210,8 +214,8 @@ void NeighborMonitor::handle_link_change(const LinkEvent& event) {
     for (NeighborSet* set : {&answering_, &suspects_, &unanswered_}) set->erase(index);
     reset_phase(index);
   } else if (event.previous_state == LinkState::kUnauthenticated) {
-    // One query and its answer serve both ends, so the end with the higher id waits.
-    schedule_query(index, environment_.own_id < event.id ? Duration{} : reply_timeout);
+    // In case an introduction is lost. One query and its answer serve both ends.
+    schedule_query(index, (environment_.own_id < event.id ? 1 : 2) * reply_timeout);
   } else if (!event.is_alive() && event.previous_state == LinkState::kReady &&
              quality.get_failure_count() > 0) {
     // It may be a long loss burst.

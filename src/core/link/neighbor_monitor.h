@@ -18,20 +18,6 @@
 
 namespace fieldmesh {
 
-/// The epoch layer, which writes and reads the content of statuses.
-class StatusExchange {
- public:
-  virtual Burst seal_statuses(Neighbor& neighbor, bool is_query) = 0;
-  virtual Epoch get_epoch() const = 0;
-  /// True while orders arrive by broadcast, so that the neighbours' keys are expected to differ.
-  virtual bool is_receiving_orders() const = 0;
-  /// True while a neighbour is known that supplies the orders which this node lacks.
-  virtual bool is_fetching_orders() const = 0;
-
- protected:
-  ~StatusExchange() = default;
-};
-
 /// What the epoch layer has concluded from a received status.
 struct StatusOutcome {
   bool is_query = false;
@@ -172,6 +158,7 @@ class NeighborMonitor final : public FrameSource {
   NeighborSet answering_;   // Its query has not been answered yet.
   NeighborSet suspects_;    // Its suspicion has been reported.
   NeighborSet mismatched_;  // Since the last sweep.
+  NeighborSet introduced_;  // Ready with its first traffic frame.
   NeighborSet required_;
   NeighborSet unanswered_;  // Acknowledged a probe without answering it.
   RateLimiter<kHintRate> hint_budget_;

@@ -11,6 +11,10 @@ namespace fieldmesh {
 /// It must not divide the length of a full burst, or the loss of such bursts would never show.
 inline constexpr std::uint32_t kCounterAlignment = 7;
 
+constexpr std::uint32_t align_counter(std::uint32_t counter) {
+  return counter + (kCounterAlignment - counter % kCounterAlignment) % kCounterAlignment;
+}
+
 /// Accepts each frame counter once, unless it is kSize or more below the highest accepted one.
 struct ReplayWindow {
   /// A confirmation must still list a frame after the failed attempts of a second of jamming.

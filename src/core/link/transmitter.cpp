@@ -78,9 +78,9 @@ TransmitRequest Transmitter::build_unicast_request(const Neighbor& neighbor, con
   return request;
 }
 
-void Transmitter::send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
+void Transmitter::send_handshake(const Neighbor& neighbor, const Burst& frames,
                                  std::optional<Instant> sampled_at, StrobeLength length) {
-  TransmitRequest request = build_request(neighbor, {&frame, 1});
+  TransmitRequest request = build_request(neighbor, frames);
   duty_cycle_.aim_handshake(neighbor, sampled_at, request);
   raise_attempt_count(request);
   if (length == StrobeLength::kLong) extend_strobe(request);
@@ -149,10 +149,8 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   Neighbor* neighbor = neighbors_.find_neighbor(destination_);
   scheduler_.record_result(result);
   if (neighbor == nullptr) return nullptr;
-  if (result.status != TransmitStatus::kSent) {
-    std::uint32_t& counter = neighbor->session.send_counter;
-    counter += (kCounterAlignment - counter % kCounterAlignment) % kCounterAlignment;
-  }
+  if (result.status != TransmitStatus::kSent)
+    neighbor->session.send_counter = align_counter(neighbor->session.send_counter);
   if (!duty_cycle_.record_result(*neighbor, result)) return neighbor;
   const Instant now = environment_.get_time();
   const bool is_awake = neighbor->is_pump || now < neighbor->awake_until;

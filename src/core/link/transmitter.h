@@ -35,7 +35,7 @@ class Transmitter {
   /// As send_unicast(), with StrobeLength::kLong on a weak link.
   void send_probe(const Neighbor& neighbor, const Burst& frames);
   /// Aims at `sampled_at`, even for a pump, so that the frame's arrival is a reference for phases.
-  void send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
+  void send_handshake(const Neighbor& neighbor, const Burst& frames,
                       std::optional<Instant> sampled_at,
                       StrobeLength length = StrobeLength::kShort);
   void send_broadcast(const Burst& frames, BroadcastMode mode);

@@ -18,7 +18,7 @@ inline std::optional<HandshakeFields> parse_handshake_fields(const Frame& frame)
   return HandshakeFields{nonce, parse_certificate(reader.read_view(kCertificateBytes))};
 }
 
-/// A hello from the certificate's subject that claims to need the link.
+/// A hello from the certificate's subject that claims to need the link and an order.
 inline FrameBuffer encode_hello(const Certificate& certificate, NodeId destination,
                                 const HandshakeNonce& nonce) {
   FrameBuffer frame =
@@ -28,7 +28,8 @@ inline FrameBuffer encode_hello(const Certificate& certificate, NodeId destinati
       .write_bytes(encode_certificate(certificate))
       .write_u8(to_underlying(LinkDemand::kRequired))
       .write_u16(UINT16_MAX)
-      .write_bytes(Tag{});
+      .write_bytes(Tag{})
+      .write_u24(0);
   return frame;
 }
 

@@ -66,6 +66,9 @@ TEST_F(ReconciliationTest, RestartedPumpReconcilesWithANeighborThatShowsItsKeyOn
   pump.restart_node();
   mesh.connect_devices(pump.id, relay.id);
   mesh.should_drop = [this](const FrameHeader& header) {
+    // The relay reports its old state first, and then asks for the order.
+    if (header.type == FrameType::kOrderChunk)
+      return mesh.find_sent_frames(FrameType::kOrderRequest, relay.id).empty();
     return header.type == FrameType::kStatus && header.source == relay.id &&
            relay.get_status().state.epoch == Epoch{1};
   };

@@ -27,7 +27,7 @@ class MonitorDevice final : public TestDevice, private Observer, private StatusE
 
   Environment environment{get_platform(), identity, mesh.settings, *this};
   Links links{environment, *this};
-  Handshake handshake{environment, links};
+  Handshake handshake{environment, links, *this};
   NeighborMonitor monitor{environment, links, handshake, *this};
   std::vector<LinkEvent> events;
 
@@ -39,6 +39,7 @@ class MonitorDevice final : public TestDevice, private Observer, private StatusE
       monitor.record_transmission(*neighbor, links.transmitter.get_frame_type());
     links.scheduler.get_active_source().handle_transmit_result(neighbor, result);
   }
+  void append_introduction(Neighbor& /*neighbor*/, Epoch /*epoch*/, Burst& /*frames*/) override {}
   Burst seal_statuses(Neighbor& neighbor, bool /*is_query*/) override {
     Burst frames;
     frames.push_back(encode_frame_header({FrameType::kStatus, id, neighbor.id, kNoKeyId}));

@@ -8,15 +8,11 @@
 namespace fieldmesh::test {
 namespace {
 
-struct IdleHost final : NetworkClient, Observer, StatusExchange {
+struct IdleHost final : NetworkClient, Observer, SilentStatusExchange {
   bool is_segment_early(ByteView /*segment*/) const override { return false; }
   void handle_segment(NodeId /*origin*/, ByteView /*segment*/) override {}
   void handle_receipt(NodeId /*origin*/, const Receipt& /*receipt*/) override {}
   void handle_state_change() override {}
-  Burst seal_statuses(Neighbor& /*neighbor*/, bool /*is_query*/) override { return {}; }
-  Epoch get_epoch() const override { return {}; }
-  bool is_receiving_orders() const override { return false; }
-  bool is_fetching_orders() const override { return false; }
 };
 
 class ForwarderTest : public testing::Test {
@@ -53,7 +49,7 @@ class ForwarderTest : public testing::Test {
   Links& links = relay.get_links();
   IdleHost host;
   RevocationLog revocations{relay.flash, mesh.crypto, relay.identity.root_key, host};
-  Handshake handshake{environment, links};
+  Handshake handshake{environment, links, host};
   NeighborMonitor monitor{environment, links, handshake, host};
   Confirmer confirmer{links};
   RouteTable routes;
