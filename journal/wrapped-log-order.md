@@ -29,6 +29,10 @@ So the reading is either marked or discarded, and discarding would lose it.
 
 **Since [range reconciliation](range-reconciliation.md).** The pump alone decides the order, from the inventory; disk ids are gone. `ReadingsOfADiskThatReturnsAfterLaterOnesAreUnordered` asserts the case without a fix.
 
-**Still open.** The controller remembers 8 series. After more restarts than that since a pump's last ordered reading, and once the log has evicted that reading, the readings of ended boots are
+**Open for a while.** The controller remembered 8 series. After more restarts than that since a pump's last ordered reading, and once the log has evicted that reading, the readings of ended boots are
 `unordered` although no controller disk is lost. That concerns a backlog at the return from a long loan, and the refill of an old backup. Version 0.3.0 then compared send times, which relies on the pump's clock.
-A fix for loans would keep the last series of each pump; the record has no room for that. `KnownIssueBacklogIsUnorderedAfterALongLoanWithNineRestarts` expects the failure.
+A fix for loans would keep the last series of each pump; the record has no room for that.
+
+**Resolved.** Each remembered series now has its end, and eviction skips those next to the end of a pump's last interval in the ledger. So a loan of any length keeps the lender's series, without a hook at the move.
+The series also take the space that the origins leave, which is normally all of it: 30 in place of 8, for 208 bytes of RAM. `RandomReadingTest` has lost its exemption for wrapped logs.
+A backup from before those 30 restarts is still refilled as `unordered`, and no bounded record can avoid that: only the random id of each boot tells an ancestor from a diverged copy.

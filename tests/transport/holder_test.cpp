@@ -1,6 +1,4 @@
 // Which pump gets a controller's messages. Each test ends with the checks of R1 to R5.
-#include <gtest/gtest-spi.h>
-
 #include "transport/reading_fixture.h"
 
 namespace fieldmesh::test {
@@ -321,20 +319,35 @@ TEST_F(HolderTest, ReturnAfterALoanWithoutAClockOriginIsOrdered) {
   EXPECT_EQ(controller.acknowledged.size(), 2001U);
 }
 
-// A known issue: see journal/wrapped-log-order.md.
-TEST_F(HolderTest, KnownIssueBacklogIsUnorderedAfterALongLoanWithNineRestarts) {
+TEST_F(HolderTest, BacklogIsOrderedAfterALongLoanWithMoreRestartsThanTheHistoryHolds) {
   deliver_readings(1);
   move_controller(borrower);
-  for (int boot_index = 0; boot_index < 9; ++boot_index) {
+  for (int boot_index = 0; boot_index < 45; ++boot_index) {
     controller.restart_node();
-    deliver_readings(200);
+    deliver_readings(40);
   }
+  ASSERT_GT(controller.transport->get_store().get_outbox_range().oldest, SequenceNumber{1});
   queue_readings(2);
   controller.restart_node();
   move_controller(pump);
   run_for(5min);
-  ASSERT_EQ(read_sorted_numbers(pump).size(), 3U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(controller.unordered, IsEmpty()), "unordered");
+  EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(0, 1801, 1802));
+  EXPECT_THAT(controller.unordered, IsEmpty());
+}
+
+TEST_F(HolderTest, RefillOfABackupFromBeforeTwentyFiveRestartsIsOrdered) {
+  deliver_readings(1);
+  const Disk backup = pump.disk;
+  for (int boot_index = 0; boot_index < 25; ++boot_index) {
+    controller.restart_node();
+    run_for(10s);  // Its messages then store their origin, which leaves the record to the series.
+    deliver_readings(70);
+  }
+  ASSERT_GT(controller.transport->get_store().get_outbox_range().oldest, SequenceNumber{1});
+  replace_disk(pump, backup);
+  run_for(30min);
+  EXPECT_GT(pump.read_numbers().size(), 1000U);
+  EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
 }
 
 TEST_F(HolderTest, RevokedBorrowersReadingsAndNewOnesBothProgress) {

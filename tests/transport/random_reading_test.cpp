@@ -271,7 +271,7 @@ class ReadingCampaign : HolderTestbed {
   }
 
   /// Kills, moves and a lossy path cause no alarm, no copy of a reading that was acknowledged
-  /// before a move, and no disorder while the log has every message.
+  /// before a move, and no disorder.
   void check_intact_history() {
     if (has_lost_controller_disk_ || has_lost_pump_disk_ || has_flash_fault_ ||
         !revoked_ids_.empty()) {
@@ -286,9 +286,7 @@ class ReadingCampaign : HolderTestbed {
     }
     EXPECT_EQ(stored.size(), controller.accepted.size());
     for (const Pump* node : pumps) EXPECT_THAT(list_alarms(*node), testing::IsEmpty());
-    if (controller.transport->get_store().get_outbox_range().oldest == SequenceNumber{}) {
-      EXPECT_THAT(controller.unordered, testing::IsEmpty());
-    }
+    EXPECT_THAT(controller.unordered, testing::IsEmpty());
   }
 
   std::vector<Disk> backups_;

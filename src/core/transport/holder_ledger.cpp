@@ -100,6 +100,18 @@ HolderLedger::Interval HolderLedger::find_interval(SequenceNumber sequence) cons
   return interval;
 }
 
+bool HolderLedger::has_holder_ending_in(SequenceNumber low, SequenceNumber high) const {
+  for (std::size_t index = 1; index < entries_.size(); ++index) {
+    const SequenceNumber end = entries_[index].begin;
+    const auto later_entries = std::span(entries_).subspan(index);
+    if (end >= low && end <= high &&
+        std::ranges::count(later_entries, entries_[index - 1].pump_id, &Entry::pump_id) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void HolderLedger::assign_range(SequenceNumber begin, SequenceNumber end, NodeId pump_id) {
   const Interval current = find_interval(begin);
   if (begin >= end || (current.pump_id == pump_id && current.end >= end)) return;

@@ -31,6 +31,8 @@ class HolderLedger {
     return std::ranges::count(entries_, pump_id, &Entry::pump_id) > 0 ||
            std::ranges::count(spilled_pump_ids_, pump_id) > 0;
   }
+  /// True if the last interval of some pump has its end in [`low`, `high`].
+  bool has_holder_ending_in(SequenceNumber low, SequenceNumber high) const;
   /// Calls `visitor` with the pump of each interval.
   void visit_holders(auto visitor) const {
     for (const NodeId pump_id : spilled_pump_ids_) visitor(pump_id);

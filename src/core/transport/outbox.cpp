@@ -56,7 +56,7 @@ MessageState Outbox::get_message_state(MessageId id) const {
 void Outbox::record_previous_series(MessageId id) {
   const auto previous = store_.read_outbox(SequenceNumber{to_underlying(id.sequence) - 1});
   if (previous && !is_same_series(previous->id.stream, id.stream))
-    history_.record_series(previous->id.stream);
+    history_.record_series(previous->id);
 }
 
 SequenceNumber Outbox::find_resume_sequence(const ResumePoint& point) const {

@@ -89,7 +89,7 @@ class Outbox {
   std::uint32_t boot_id_;
   SequenceNumber end_at_boot_;
   HolderLedger ledger_;
-  SeriesHistory history_{store_};
+  SeriesHistory history_{store_, ledger_};
   SequenceNumber pump_position_{};
   bool is_refilling_ = false;
   bool has_foreign_failure_ = false;
