@@ -15,7 +15,7 @@ class LibraryCrypto : public Crypto {
   [[nodiscard]] bool open_aead(const SymmetricKey& key, const AeadNonce& nonce,
                                ByteView associated_data, ByteView sealed,
                                MutableByteView output) final;
-  PublicKey derive_public_key(const PrivateKey& private_key) final;
+  PublicKey derive_public_key(const PrivateKey& private_key) override;
   std::optional<Secret<32>> compute_shared_secret(const PrivateKey& private_key,
                                                   const PublicKey& public_key) final;
   [[nodiscard]] bool verify_signature(const RootPublicKey& root_key, ByteView message,

@@ -8,6 +8,10 @@
 
 namespace fieldmesh::firmware {
 
+#ifdef __arm__
+static_assert(alignof(Instant) == 4, "compile the board with -fpack-struct=4, as the core is");
+#endif
+
 class Board : public Observer {
  public:
   virtual Clock& get_clock() = 0;

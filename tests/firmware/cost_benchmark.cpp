@@ -59,6 +59,7 @@ void measure_cryptography(Environment& environment) {
     require_condition(meter.verify_signature(root_key, frame, signature), "the signature is valid");
   });
   report("x25519", [&] { meter.compute_shared_secret(private_key, public_key); });
+  report("x25519_public_key", [&] { meter.derive_public_key(private_key); });
   std::vector<std::uint8_t> sealed(frame.size() + kTagBytes);
   std::vector<std::uint8_t> opened(frame.size());
   report("aes_ccm_seal_10_bytes", [&] { meter.seal_aead(key, {}, header, header, sealed); });

@@ -5,7 +5,8 @@ import pytest
 MIN_MODEL_FRACTION = 0.8
 MAX_BOOT_MS = 2000
 OPERATIONS = """
-    signature_check x25519 aes_ccm_seal_10_bytes aes_ccm_seal_frame aes_ccm_open_frame
+    signature_check x25519 x25519_public_key
+    aes_ccm_seal_10_bytes aes_ccm_seal_frame aes_ccm_open_frame
     hash_32_bytes hash_1024_bytes prf_32_bytes prf_frame
     handle_frame handle_transmit_result run_timers
     join_mesh forward_reading send_reading relay_key

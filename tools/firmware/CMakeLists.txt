@@ -34,16 +34,22 @@ target_link_libraries(firmware PUBLIC crypto_libraries)
 target_include_directories(firmware PUBLIC ${source_root})
 target_include_directories(firmware SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/include)
 target_compile_definitions(firmware PRIVATE FIELDMESH_VERSION_PARTS=${version_parts})
-target_compile_options(firmware PUBLIC -Wno-psabi
+target_include_directories(firmware SYSTEM PUBLIC include)
+# The Cortex-M4 loads 8-byte values from any word boundary, so aligning them to 8 only adds padding.
+target_compile_options(firmware PUBLIC -Wno-psabi -fpack-struct=4
   $<$<COMPILE_LANGUAGE:CXX>:-fno-threadsafe-statics>
   PRIVATE -Werror -fno-exceptions -fno-rtti -fcallgraph-info=su)
 target_link_options(firmware PUBLIC -nostartfiles LINKER:--gc-sections)
+
+# Omits libsodium's table of base point multiples, 30 KiB that only signing needs; see
+# FirmwareCrypto::derive_public_key().
+set(omit_base_point_table LINKER:--wrap=ge25519_scalarmult_base)
 
 # add_driverless_image(NAME MAIN_LOOP) links NAME.elf without a board, for its size.
 function(add_driverless_image name main_loop)
   add_executable(${name}.elf)
   target_link_libraries(${name}.elf PRIVATE firmware)
-  target_link_options(${name}.elf PRIVATE LINKER:--entry=${main_loop}
+  target_link_options(${name}.elf PRIVATE LINKER:--entry=${main_loop} ${omit_base_point_table}
     LINKER:--require-defined=create_mac_radio,--require-defined=handle_radio_interrupt)
 endfunction()
 
@@ -66,5 +72,6 @@ function(add_mps2_image name)
 endfunction()
 
 add_mps2_image(mps2_controller ${mps2_root}/controller_board.cpp)
+target_link_options(mps2_controller.elf PRIVATE ${omit_base_point_table})
 
 include(${repository_root}tests/firmware/images.cmake)

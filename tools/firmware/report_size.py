@@ -92,7 +92,7 @@ def main() -> int:
     print("Deepest call chain (bytes):")
     for frame in stack:
         name = subprocess.check_output(["c++filt", "--no-params", frame.symbol], text=True).strip()
-        print(f"{frame.size_bytes:8}  {name}")
+        print(f"{frame.size_bytes:8}  {name[:90]}")
     print("Totals (bytes):")
     print(f"{data_bytes + bss_bytes:8}  static RAM")
     print(f"{sum_frame_bytes(stack):8}  stack of the main loop and a radio interrupt")

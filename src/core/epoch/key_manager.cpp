@@ -6,6 +6,15 @@
 namespace fieldmesh {
 namespace {
 
+/// Not inlined, so that the checksum's 2 KiB are on the stack only during this call.
+[[gnu::noinline]] void await_stored_checksum(RevocationLog& revocations, KeyStore& key_store,
+                                             bool is_abandoned) {
+  revocations.await_ids(key_store.load_checksum(), is_abandoned);
+}
+
+}  // namespace
+namespace {
+
 /// Leaves the CPU free for frames between the 2 ms steps of a flash erase.
 constexpr Duration kMaintenanceStepInterval = 10ms;
 constexpr Duration kMaintenanceRetryInterval = 10s;
@@ -34,8 +43,8 @@ void KeyManager::load_key() {
   has_key_without_summary_ = stored && !stored->has_id_summary;
   if (stored && !stored->has_id_summary)
     revocations_.await_state({stored->epoch, stored->state_digest});
-  revocations_.await_ids(key_store_.load_checksum(),
-                         stored ? stored->state_digest == state.digest : state.epoch == Epoch{0});
+  await_stored_checksum(revocations_, key_store_,
+                        stored ? stored->state_digest == state.digest : state.epoch == Epoch{0});
   if (revocations_.has_lost_orders()) return;
   // The provisioned key is not in the store, but it is the last one that the node had.
   if (state.epoch == Epoch{0} || !stored) {
@@ -107,7 +116,7 @@ RevocationLog::Result KeyManager::finish_merge(RevocationLog::Result result, Epo
 
 bool KeyManager::enter_state() {
   if (std::exchange(load_count_, revocations_.get_load_count()) != revocations_.get_load_count())
-    revocations_.await_ids(key_store_.load_checksum(), false);
+    await_stored_checksum(revocations_, key_store_, /*is_abandoned=*/false);
   const std::uint32_t revision = revocations_.get_revision();
   if (std::exchange(entered_revision_, revision) == revision) return false;
   entered_at_ = environment_.get_time();

@@ -29,6 +29,16 @@ void visit_stored_ids(const OrderStore& store, Visitor visit) {
   });
 }
 
+/// Not inlined, so that the second filter is on the stack only during this call.
+[[gnu::noinline]] bool is_filter_of_known_ids(const BloomFilter& filter, const OrderStore& store,
+                                              const LostIdTracker& tracker) {
+  BloomFilter known_ids;
+  const auto insert_id = [&](NodeId id) { known_ids.insert_id(id); };
+  visit_stored_ids(store, insert_id);
+  tracker.visit_identified_ids(insert_id);
+  return known_ids == filter;
+}
+
 }  // namespace
 
 RevocationLog::RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& root_key,
@@ -89,13 +99,7 @@ bool RevocationLog::may_have_lost_id(NodeId id) const {
 void RevocationLog::update_lost_orders() {
   tracker_.update_sums();
   tracker_.visit_identified_ids([this](NodeId id) { filter_.insert_id(id); });
-  if (has_lost_ids_) {
-    BloomFilter known_ids;
-    const auto insert_id = [&](NodeId id) { known_ids.insert_id(id); };
-    visit_stored_ids(store_, insert_id);
-    tracker_.visit_identified_ids(insert_id);
-    has_lost_ids_ = known_ids != filter_;
-  }
+  if (has_lost_ids_) has_lost_ids_ = !is_filter_of_known_ids(filter_, store_, tracker_);
   if (awaited_state_ && includes_state(crypto_, store_, *awaited_state_, state_.rotation_count))
     awaited_state_.reset();
   const bool is_below = tracker_.has_awaited_sums() || awaited_state_ ||
@@ -154,9 +158,10 @@ bool RevocationLog::may_have_missed_move(AssignmentTableId previous, NodeId cont
   return !order || order->may_have_moved_since(previous.version, controller, provisioned_pump);
 }
 
-/// Calls `visit` with each id of `order` that is not stored.
+/// Calls `visit` with each id of `order` that is not stored. Not inlined, so that its buffers leave
+/// the stack before the caller hashes a state.
 template <typename Visitor>
-void RevocationLog::visit_new_ids(const StoredOrder& order, Visitor visit) const {
+[[gnu::noinline]] void RevocationLog::visit_new_ids(const StoredOrder& order, Visitor visit) const {
   IdReader reader(order);
   // Merging with the stored ids is faster than searching for each, unless the order has few.
   const bool is_searched = order.get_chunk_count() == 1;

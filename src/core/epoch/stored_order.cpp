@@ -57,6 +57,10 @@ EncodedId StoredOrder::read_id(std::size_t word_index) const {
     read_ids(word_index, ids);
     return ids[0];
   }
+  return read_word(word_index);
+}
+
+EncodedId StoredOrder::read_word(std::size_t word_index) const {
   EncodedId id;
   read_words(word_index, id);
   return id;
@@ -122,7 +126,7 @@ std::size_t StoredOrder::find_upper_bound(const EncodedId& id, std::size_t low,
                                           std::size_t high) const {
   constexpr std::size_t kHeadIdCount = OrderLayout::kPackedHeadIdCount;
   if (header_.is_packed() && high > kHeadIdCount) {
-    if (low >= kHeadIdCount || read_id(kHeadIdCount - 1) <= id) {
+    if (low >= kHeadIdCount || read_word(kHeadIdCount - 1) <= id) {
       IdRun ids;
       const std::optional<std::size_t> first_index = read_packed_chunk(0, id, ids);
       if (!first_index) return high;
@@ -133,7 +137,7 @@ std::size_t StoredOrder::find_upper_bound(const EncodedId& id, std::size_t low,
   }
   while (low < high) {
     const std::size_t middle = (low + high) / 2;
-    if (read_id(middle) <= id) {
+    if (read_word(middle) <= id) {
       low = middle + 1;
     } else {
       high = middle;
@@ -143,12 +147,12 @@ std::size_t StoredOrder::find_upper_bound(const EncodedId& id, std::size_t low,
 }
 
 bool StoredOrder::contains_id(const EncodedId& id) const {
-  if (header_.is_packed() && read_id(OrderLayout::kPackedHeadIdCount - 1) < id) {
+  if (header_.is_packed() && read_word(OrderLayout::kPackedHeadIdCount - 1) < id) {
     IdRun ids;
     return read_packed_chunk(0, id, ids) && std::ranges::binary_search(ids, id);
   }
   const std::size_t upper_bound = find_upper_bound(id);
-  return upper_bound != 0 && read_id(upper_bound - 1) == id;
+  return upper_bound != 0 && read_word(upper_bound - 1) == id;
 }
 
 std::optional<AssignmentGroup> StoredOrder::read_group(std::size_t word_index) const {

@@ -71,6 +71,8 @@ class StoredOrder {
 
  private:
   OrderLayout get_layout() const { return header_.get_layout(); }
+  /// As read_id(), for a word that is not packed. It needs no IdRun on the stack.
+  EncodedId read_word(std::size_t word_index) const;
   /// Reads bytes of one chunk, starting `byte_offset` after the start of word `first_index`.
   void read_words(std::size_t first_index, MutableByteView output,
                   std::size_t byte_offset = 0) const;
