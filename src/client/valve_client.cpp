@@ -2,6 +2,7 @@
 
 #include <map>
 #include <sstream>
+#include <unordered_map>
 #include <utility>
 
 #include "client/request.h"
@@ -87,13 +88,17 @@ Reply<std::vector<const Site*>> select_group_sites(const ValveGroup& group,
                                                    const std::vector<Site>& sites) {
   const auto search_key = fold_lookup_name(group.value_or(""));
   std::map<std::wstring, std::vector<const Site*>> blocks;
+  // Folding takes far longer than a lookup, and a block has many sites.
+  std::unordered_map<std::string_view, bool> matches{{"", false}};
   for (const Site& site : sites) {
     if (site.role != Role::kController) continue;
     if (!group) {
       blocks[{}].push_back(&site);
-    } else if (!site.block.empty() && fold_lookup_name(site.block) == search_key) {
-      blocks[fold_block_name(site.block)].push_back(&site);
+      continue;
     }
+    const auto [match, is_new] = matches.try_emplace(site.block);
+    if (is_new) match->second = fold_lookup_name(site.block) == search_key;
+    if (match->second) blocks[fold_block_name(site.block)].push_back(&site);
   }
   if (!group) return blocks[{}];
   if (blocks.size() == 1) return blocks.begin()->second;

@@ -54,6 +54,8 @@ Result<std::string> read_file(const fs::path& path, std::size_t max_size) {
   if (!file.is_open())
     return make_input_error("cannot read {}: {}", path.native(), describe_errno());
   std::string contents;
+  if (struct stat status{}; ::fstat(file.get(), &status) == 0)
+    contents.reserve(std::min(static_cast<std::size_t>(status.st_size), max_size));
   std::array<char, 16384> buffer;
   while (contents.size() <= max_size) {
     const ssize_t size = TEMP_FAILURE_RETRY(::read(file.get(), buffer.data(), buffer.size()));

@@ -19,18 +19,19 @@ inline nlohmann::ordered_json create_document(DocumentFormat format) {
   return {{"format", format.name}, {"version", format.version}};
 }
 
-/// Checks the format and version, and returns convert(document). An exception from `convert` or
-/// from the JSON library becomes an error that names `path`.
+/// Checks the format and version of parse(text), and returns convert(document). An exception from
+/// either function becomes an error that names `path`.
 template <typename T>
 [[nodiscard]] Result<T> load_document(const std::filesystem::path& path, DocumentFormat format,
-                                      T (*convert)(nlohmann::ordered_json&)) {
-  FIELDMESH_TRY_ASSIGN(const std::string text, read_file(path));
+                                      auto parse, auto convert) {
+  FIELDMESH_TRY_ASSIGN(std::string text, read_file(path));
   try {
-    auto document = nlohmann::ordered_json::parse(text);
-    if (document.value("format", "") != format.name) {
+    auto document = parse(text);
+    if (document.value("format", std::string()) != format.name) {
       return make_input_error("{} is not a {} file", path.native(), format.name);
     }
-    if (const int version = document.at("version"); version < 1 || version > format.version) {
+    if (const int version = document.at("version").template get<int>();
+        version < 1 || version > format.version) {
       return make_input_error("{} has format version {}, but this program reads up to version {}",
                               path.native(), version, format.version);
     }
@@ -41,10 +42,18 @@ template <typename T>
   }
 }
 
+template <typename T>
+[[nodiscard]] Result<T> load_document(const std::filesystem::path& path, DocumentFormat format,
+                                      T (*convert)(nlohmann::ordered_json&)) {
+  return load_document<T>(
+      path, format, [](const std::string& text) { return nlohmann::ordered_json::parse(text); },
+      convert);
+}
+
 /// Converts a hexadecimal string to a Bytes<N>. Throws on invalid input.
 template <typename Array>
-Array parse_hex_field(const nlohmann::ordered_json& object, const char* key) {
-  const std::optional<ByteVector> bytes = decode_hex(object.at(key).get<std::string>());
+Array parse_hex_field(const auto& object, const char* key) {
+  const std::optional<ByteVector> bytes = decode_hex(object.at(key).template get<std::string>());
   if (!bytes || bytes->size() != sizeof(Array)) {
     throw std::invalid_argument(fmt::format("{} must be {} bytes in hex", key, sizeof(Array)));
   }

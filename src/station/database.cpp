@@ -79,6 +79,8 @@ Database::Database(const std::filesystem::path& path, Access access) {
     throw DatabaseError(fmt::format("{}: {}", path.native(), sqlite3_errstr(status)));
   }
   sqlite3_busy_timeout(connection, kBusyTimeoutMs);
+  // Otherwise SQLite compiles a statement again whenever a partial index might match a bound value.
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_QPSG, 1, nullptr);
 }
 
 void Database::execute_script(const std::string& sql) {

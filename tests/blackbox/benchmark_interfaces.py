@@ -243,6 +243,7 @@ def time_farm(farm, bin_directory):
         run_program(mesh, "valve", "close", RELAY, "--wait", "-s", station.directory)
         mesh.stop_node(PUMP)
         fill_database(farm, station)
+        os.sync()
         farm.time_operation("fieldmeshd starts", lambda: start_pump(mesh), 1)
         station.deliver_readings(b"second")
         time_command_line(farm, mesh, station)

@@ -62,19 +62,27 @@ std::vector<Installation> SiteIndex::list_installations(NodeId device) const {
   return installations;
 }
 
-Result<SiteKey> SiteIndex::find_named_site(std::string_view name) const {
-  const std::wstring folded_name = fold_lookup_name(name);
-  const auto is_match = [&](const std::string& other) {
-    return !other.empty() && fold_lookup_name(other) == folded_name;
+void SiteIndex::build_name_index() const {
+  const auto add_name = [this](const std::string& name, SiteKey key, NodeId id) {
+    if (!name.empty()) name_index_->entries.emplace(fold_lookup_name(name), std::pair(key, id));
   };
-  std::map<SiteKey, NodeId> matches;
+  name_index_->entries.reserve(sites_.size());
   for (std::size_t index = 0; index < sites_.size(); ++index) {
     const Site& site = sites_[index];
-    if (is_match(site.name)) matches[index] = site.id;
-    for (std::size_t former_index = 0; former_index < site.former_sites.size(); ++former_index) {
-      if (!is_match(site.former_sites[former_index].name)) continue;
-      matches.emplace(former_site_keys_[index][former_index], kNoNode);
-    }
+    add_name(site.name, index, site.id);
+    for (std::size_t former_index = 0; former_index < site.former_sites.size(); ++former_index)
+      add_name(site.former_sites[former_index].name, former_site_keys_[index][former_index],
+               kNoNode);
+  }
+}
+
+Result<SiteKey> SiteIndex::find_named_site(std::string_view name) const {
+  std::call_once(name_index_->is_built, [this] { build_name_index(); });
+  std::map<SiteKey, NodeId> matches;
+  for (auto [entry, end] = name_index_->entries.equal_range(fold_lookup_name(name)); entry != end;
+       ++entry) {
+    const auto [key, id] = entry->second;
+    matches[key] = std::max(matches[key], id);
   }
   if (matches.size() == 1) return matches.begin()->first;
   if (matches.empty()) return make_input_error("{:?} is not a node id or a site name", name);

@@ -42,6 +42,14 @@ class SiteIndex {
   [[nodiscard]] Result<SiteSelection> select_site(std::string_view text) const;
 
  private:
+  /// Built at the first search for a name, because folding them all takes as long as loading them.
+  struct NameIndex {
+    std::once_flag is_built;
+    /// By folded name: the site and its present device, or kNoNode for a former name.
+    std::unordered_multimap<std::wstring, std::pair<SiteKey, NodeId>> entries;
+  };
+
+  void build_name_index() const;
   /// Oldest first, and never empty.
   std::vector<Installation> list_installations(NodeId device) const;
   Result<SiteKey> find_named_site(std::string_view name) const;
@@ -49,6 +57,7 @@ class SiteIndex {
   std::vector<Site> sites_;
   FormerSiteKeys former_site_keys_;
   std::unordered_map<NodeId, std::size_t> site_indexes_;
+  std::shared_ptr<NameIndex> name_index_ = std::make_shared<NameIndex>();
 };
 
 /// A site list file, which is loaded again whenever it changes, and after a failure. A list that
