@@ -117,12 +117,14 @@ def fill_database(farm, station):
                  {start_ms} + n * {interval_ms} / {count} AS time_ms FROM series;
         INSERT INTO inbox SELECT n + 1, id, (1 + sequence / {stream_length}) << 12, sequence, 0,
                                  time_ms, randomblob(200), time_ms FROM numbers;
-        INSERT INTO inbox_minutes SELECT min(n) + 1, time_ms / 60000 * 60000 FROM numbers GROUP BY 2;
+        INSERT INTO inbox_minutes SELECT min(n) + 1, time_ms / 60000 * 60000
+                                  FROM numbers GROUP BY 2;
         INSERT INTO ranges SELECT id, (1 + sequence / {stream_length}) << 12, sequence,
                                   min(sequence + {stream_length}, {reading_count}), 0, 0, time_ms,
                                   time_ms + {(stream_length - 1) * interval_ms}, 0
                            FROM numbers WHERE sequence % {stream_length} = 0;
-        INSERT INTO controllers SELECT id, (SELECT state FROM controllers) FROM numbers LIMIT {count};
+        INSERT INTO controllers SELECT id, (SELECT state FROM controllers)
+                                FROM numbers LIMIT {count};
         INSERT INTO commands SELECT NULL, id, 1, numbers.sequence, kind, payload, time_ms, state,
                                     valve_outcome, time_ms, CAST(n AS BLOB)
                              FROM numbers CROSS JOIN (SELECT * FROM commands LIMIT 1)
@@ -176,8 +178,8 @@ def time_http(farm, station):
             "status", "controllers", "map.geojson", "rotation", "lockout", "valves?block=Block+3",
             "valves", f"controllers/{FIRST_ID}/valve", "readings?order=newest",
             f"readings?site={FIRST_ID}&order=newest", "readings?site=Plot+5&from=DAY",
-            "readings?from=DAY", "coverage", "coverage?site=Plot+5", "coverage?state=missing", "gaps",
-            "recovery",
+            "readings?from=DAY", "coverage", "coverage?site=Plot+5", "coverage?state=missing",
+            "gaps", "recovery",
         )),
         (f"controllers/{RELAY}/valve", {"action": "close"}),
         ("valves", {"action": "close", "block": "Block 3"}),
