@@ -32,6 +32,8 @@ class Authority final : private RootSigner {
   explicit Authority(Entropy& entropy);
   Authority(const RootSecret& root_secret, OrderLedger ledger);
 
+  const RootSecret& get_root_secret() const { return root_secret_; }
+
   const RootPublicKey& get_root_key() const { return root_key_; }
   const OrderLedger& get_ledger() const { return ledger_; }
 

@@ -32,6 +32,12 @@ std::string label_passphrase(std::string_view passphrase) {
   return fmt::format("fieldmesh authority 2:{}", passphrase);
 }
 
+Result<SealedSecret> seal_with_new_passphrase(const RootSecret& secret, std::string_view passphrase,
+                                              Entropy& entropy) {
+  FIELDMESH_TRY_ASSIGN(const std::string normalized, normalize_new_passphrase(passphrase));
+  return seal_secret(secret, label_passphrase(normalized), entropy);
+}
+
 CalendarTime get_calendar_time() {
   return std::chrono::floor<CalendarTime::duration>(std::chrono::system_clock::now());
 }
@@ -173,13 +179,11 @@ std::map<NodeId, SpareRecord> parse_spare_records(const Json& json) {
 }
 
 Result<AuthorityState> create_authority_state(std::string_view passphrase, Entropy& entropy) {
-  FIELDMESH_TRY_ASSIGN(const std::string normalized, normalize_new_passphrase(passphrase));
   const auto secret = entropy.generate_array<RootSecret>();
   AuthorityState state{.root_key = Authority(secret, {}).get_root_key(),
                        .changed_at = get_calendar_time(),
                        .file_key = derive_file_key(secret)};
-  FIELDMESH_TRY_ASSIGN(state.sealed_secret,
-                       seal_secret(secret, label_passphrase(normalized), entropy));
+  FIELDMESH_TRY_ASSIGN(state.sealed_secret, seal_with_new_passphrase(secret, passphrase, entropy));
   return state;
 }
 
@@ -251,6 +255,12 @@ Result<AuthorityStore> AuthorityStore::open_directory(const fs::path& directory)
   FIELDMESH_TRY_ASSIGN(store.lock_, lock_path(directory));
   FIELDMESH_TRY_ASSIGN(store.state_, load_authority_file(store.path_));
   return store;
+}
+
+Result<> AuthorityStore::change_passphrase(const RootSecret& secret, std::string_view passphrase) {
+  SystemEntropy entropy;
+  FIELDMESH_TRY_ASSIGN(state_.sealed_secret, seal_with_new_passphrase(secret, passphrase, entropy));
+  return write_file_atomically(path_, format_state(state_), {.mode = kSecretFileMode});
 }
 
 Result<> AuthorityStore::save_state() {

@@ -97,6 +97,9 @@ class AuthorityStore {
   AuthorityState& get_state() { return state_; }
   /// Must succeed before a credential that depends on the change leaves the process.
   [[nodiscard]] Result<> save_state();
+  /// Saves the unlocked state with `secret` sealed under `passphrase`. The records keep their time
+  /// of change.
+  [[nodiscard]] Result<> change_passphrase(const RootSecret& secret, std::string_view passphrase);
 
  private:
   AuthorityStore() = default;

@@ -1,4 +1,4 @@
-// fieldmesh authority init, status, backup, restore, recover and withdraw.
+// fieldmesh authority init, status, change-passphrase, backup, restore, recover and withdraw.
 
 #include <iostream>
 
@@ -16,6 +16,11 @@ namespace {
 struct BackupOptions {
   AuthorityOptions authority;
   std::string backup_file;
+};
+
+struct PassphraseOptions {
+  AuthorityOptions authority;
+  PassphraseSource new_source{"--new-passphrase-file", "FIELDMESH_NEW_PASSPHRASE"};
 };
 
 struct RecoverOptions {
@@ -78,7 +83,8 @@ void warn_if_nearly_full(const OrderLedger& ledger) {
 
 Result<> run_init(const AuthorityOptions& options, Output& output) {
   FIELDMESH_TRY(AuthorityStore::check_unused(options.directory));
-  FIELDMESH_TRY_ASSIGN(const auto passphrase, options.read_passphrase(PassphraseUse::kCreate));
+  FIELDMESH_TRY_ASSIGN(const auto passphrase,
+                       options.passphrase_source.read_passphrase(PassphraseUse::kCreate));
   SystemEntropy entropy;
   FIELDMESH_TRY_ASSIGN(const AuthorityState state, create_authority_state(passphrase, entropy));
   FIELDMESH_TRY(AuthorityStore::create_directory(options.directory, state));
@@ -94,6 +100,20 @@ Result<> run_authority_status(const AuthorityOptions& options, Output& output) {
   print_state(output, fmt::format("Authority in {}", options.directory), store.get_state());
   warn_if_restored(store.get_state());
   warn_if_nearly_full(store.get_state().ledger);
+  return {};
+}
+
+Result<> run_change_passphrase(const PassphraseOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  FIELDMESH_TRY_ASSIGN(const Authority authority,
+                       options.authority.unlock_state(store.get_state()));
+  FIELDMESH_TRY_ASSIGN(const auto passphrase,
+                       options.new_source.read_passphrase(PassphraseUse::kCreate));
+  FIELDMESH_TRY(store.change_passphrase(authority.get_root_secret(), passphrase));
+  print_state(output,
+              "Changed the passphrase. Earlier backups and copies still open with the old one: "
+              "make a new backup, and destroy them.",
+              store.get_state());
   return {};
 }
 
@@ -348,6 +368,11 @@ void add_authority_commands(CLI::App& parent) {
   bind_action(init, run_init).add_options(init);
   CLI::App& status = *group.add_subcommand("status", "Show the root key, revocations and epoch");
   bind_action(status, run_authority_status).add_directory_option(status);
+  CLI::App& change =
+      *group.add_subcommand("change-passphrase", "Encrypt the root key under a new passphrase");
+  PassphraseOptions& change_options = bind_action(change, run_change_passphrase);
+  change_options.authority.add_options(change);
+  change_options.new_source.add_option(change);
   CLI::App& backup = *group.add_subcommand("backup", "Copy the authority to a new file");
   add_backup_options(backup, bind_action(backup, run_backup));
   CLI::App& restore = *group.add_subcommand("restore", "Restore a backup into a new directory");

@@ -10,7 +10,6 @@
 namespace fieldmesh {
 namespace {
 
-constexpr const char* kPassphraseVariable = "FIELDMESH_PASSPHRASE";
 constexpr std::size_t kMaxPassphraseFileBytes = 4096;
 constexpr std::string_view kEncodingAdvice =
     "starts with a byte order mark; save it as UTF-8 without one";
@@ -63,10 +62,7 @@ void AuthorityOptions::add_directory_option(CLI::App& command) {
 
 void AuthorityOptions::add_options(CLI::App& command) {
   add_directory_option(command);
-  command
-      .add_option("--passphrase-file", passphrase_file,
-                  "Use this file's first line instead of FIELDMESH_PASSPHRASE or a prompt")
-      ->type_name("FILE");
+  passphrase_source.add_option(command);
 }
 
 Result<AuthorityStore> AuthorityOptions::open_store() const {
@@ -82,19 +78,27 @@ Result<AuthorityStore> AuthorityOptions::open_current_store() const {
   return store;
 }
 
-Result<std::string> AuthorityOptions::read_passphrase(PassphraseUse use) const {
-  if (!passphrase_file.empty()) {
-    FIELDMESH_TRY_ASSIGN(const auto text, read_file(passphrase_file, kMaxPassphraseFileBytes));
+void PassphraseSource::add_option(CLI::App& command) {
+  command
+      .add_option(
+          option_name, path,
+          fmt::format("Use this file's first line instead of {} or a prompt", variable_name))
+      ->type_name("FILE");
+}
+
+Result<std::string> PassphraseSource::read_passphrase(PassphraseUse use) const {
+  if (!path.empty()) {
+    FIELDMESH_TRY_ASSIGN(const auto text, read_file(path, kMaxPassphraseFileBytes));
     // The passphrase of an existing authority may include the mark.
     if (use == PassphraseUse::kCreate && has_byte_order_mark(text))
       return make_input_error("the passphrase file {}", kEncodingAdvice);
     return text.substr(0, text.find_first_of("\r\n"));
   }
-  if (const char* const value = std::getenv(kPassphraseVariable)) return value;
+  if (const char* const value = std::getenv(variable_name)) return value;
   if (!is_interactive()) {
     return make_input_error(
-        "a passphrase is required, but stdin is not a terminal; pass --passphrase-file or set {}",
-        kPassphraseVariable);
+        "a passphrase is required, but stdin is not a terminal; pass {} or set {}", option_name,
+        variable_name);
   }
   if (use == PassphraseUse::kUnlock) return read_hidden_line("Passphrase: ");
 
@@ -105,7 +109,8 @@ Result<std::string> AuthorityOptions::read_passphrase(PassphraseUse use) const {
 }
 
 Result<Authority> AuthorityOptions::unlock_state(AuthorityState& state) const {
-  FIELDMESH_TRY_ASSIGN(const std::string passphrase, read_passphrase(PassphraseUse::kUnlock));
+  FIELDMESH_TRY_ASSIGN(const std::string passphrase,
+                       passphrase_source.read_passphrase(PassphraseUse::kUnlock));
   if (state.unverified && !state.unverified->mac) {
     std::cerr << fmt::format(
         "Note: an authority file of version 1 is not authenticated. Check that its revoked ids are "

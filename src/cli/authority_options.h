@@ -9,6 +9,16 @@ namespace fieldmesh {
 
 enum class PassphraseUse { kUnlock, kCreate };
 
+/// Where a command looks for a passphrase, in this order, before it prompts.
+struct PassphraseSource {
+  const char* option_name = "--passphrase-file";
+  const char* variable_name = "FIELDMESH_PASSPHRASE";
+  std::string path;
+
+  void add_option(CLI::App& command);
+  [[nodiscard]] Result<std::string> read_passphrase(PassphraseUse use) const;
+};
+
 inline constexpr std::string_view kRecoveryAdvice =
     "run `fieldmesh authority recover --sites FILE --orders FILE` with the newest sites.json of a "
     "pump and the output of `fieldmesh orders`";
@@ -28,7 +38,7 @@ void detect_outdated_state(const std::filesystem::path& site_list_path, Authorit
 
 struct AuthorityOptions {
   std::string directory = "authority";
-  std::string passphrase_file;
+  PassphraseSource passphrase_source;
 
   void add_directory_option(CLI::App& command);
   /// Adds --authority and --passphrase-file.
@@ -37,8 +47,6 @@ struct AuthorityOptions {
   [[nodiscard]] Result<AuthorityStore> open_store() const;
   /// As open_store(), for a command that depends on the farm's present devices and moves.
   [[nodiscard]] Result<AuthorityStore> open_current_store() const;
-  /// Uses the first of --passphrase-file, FIELDMESH_PASSPHRASE and the terminal.
-  [[nodiscard]] Result<std::string> read_passphrase(PassphraseUse use) const;
   [[nodiscard]] Result<Authority> unlock_state(AuthorityState& state) const;
 };
 

@@ -1,5 +1,6 @@
 """A passphrase opens its authority from a file, from the environment and from a terminal."""
 
+import json
 import os
 
 import pytest
@@ -72,3 +73,31 @@ def test_released_authority_opens_with_its_bytes(run_with_passphrase, tmp_path, 
         run_with_passphrase(f"rotate --authority={name}", RAW_PASSPHRASES[name], "file")
     if name == "decomposed":
         run_with_passphrase(f"rotate --authority={name}", PASSPHRASE.encode(), "terminal")
+
+
+def test_changed_passphrase_opens_the_same_root_key(run_with_passphrase, bin_directory, tmp_path):
+    old, new, last = b"the old passphrase", b"the new passphrase", b"the last passphrase"
+    run_with_passphrase("authority init", old, "file")
+    run_with_passphrase("authority backup backup.json", old, "file")
+    path = tmp_path / "authority/authority.json"
+    original = path.read_text()
+    command = "authority change-passphrase --new-passphrase-file=new.txt"
+    for new_text, old_text, message in ((new, new, "passphrase"), (b"short", old, "8 characters")):
+        (tmp_path / "new.txt").write_bytes(new_text)
+        assert message in run_with_passphrase(command, old_text, "environment", 2)
+        assert path.read_text() == original
+
+    (tmp_path / "new.txt").write_bytes(new + b"\n")
+    run_with_passphrase(command, old, "environment")
+    changed = json.loads(path.read_text())
+    assert {key for key, value in json.loads(original).items() if changed[key] != value} == {
+        "sealed_secret", "checksum", "mac"
+    }
+    run_with_passphrase("rotate", old, "file", 2)
+    run_with_passphrase("authority restore backup.json --authority=restored", old, "file")
+
+    dialogue = [("Passphrase:", new.decode())]
+    dialogue += [(prompt, last.decode()) for prompt in ("New passphrase:", "Repeat")]
+    arguments = [bin_directory / "fieldmesh", "authority", "change-passphrase"]
+    assert run_on_terminal(arguments, dialogue)[0] == 0
+    run_with_passphrase("rotate", last, "file")
