@@ -52,12 +52,14 @@ class BasicNode : public Node, private NetworkClient {
   PowerSupply& get_power_supply() { return mesh_.get_power_supply(); }
   /// `make_transport` takes a TransportContext and the logical Flash. `floor` is the highest
   /// state that the node's stores outside its flash record.
-  template <typename Factory>
+  template <typename Factory, typename... MemoryArguments>
   BasicNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
-            Observer& observer, Factory make_transport, const StateFloor& floor = {})
+            Observer& observer, Factory make_transport, const StateFloor& floor = {},
+            MemoryArguments... memory_arguments)
       : identity_(identity),
         pages_(platform.flash),
         revocations_(pages_, platform.crypto, identity_.root_key, observer, floor),
+        mesh_memory_(memory_arguments...),
         mesh_({platform.clock, platform.entropy, platform.crypto, pages_, platform.radio},
               identity_, settings, mesh_memory_.get_tables(), revocations_, *this, observer),
         transport_(make_transport({platform.clock, platform.entropy, platform.crypto, identity_,

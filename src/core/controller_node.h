@@ -6,17 +6,26 @@
 namespace fieldmesh {
 
 /// A battery-powered controller's node. It holds all of its state inline and uses no heap.
-class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTransport> {
+template <typename MeshMemoryType>
+class BasicControllerNode final : public BasicNode<MeshMemoryType, ControllerTransport> {
+  using Base = BasicNode<MeshMemoryType, ControllerTransport>;
+  using Base::get_power_supply;
+  using Base::get_transport;
+
  public:
   /// Copies `identity`. `mark` is the last get_high_water_mark() that the host has saved.
   /// `tag_archive` must outlive the node, and is null on a host without storage beside the flash.
-  ControllerNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
-                 Observer& observer, const HighWaterMark& mark = {},
-                 TagArchive* tag_archive = nullptr)
-      : BasicNode(platform, identity, settings, observer,
-                  [&mark, tag_archive](const TransportContext& context, Flash& flash) {
-                    return ControllerTransport(context, flash, mark, tag_archive);
-                  }) {}
+  template <typename... MemoryArguments>
+  BasicControllerNode(const Platform& platform, const Identity& identity,
+                      const MeshSettings& settings, Observer& observer,
+                      const HighWaterMark& mark = {}, TagArchive* tag_archive = nullptr,
+                      MemoryArguments... memory_arguments)
+      : Base(
+            platform, identity, settings, observer,
+            [&mark, tag_archive](const TransportContext& context, Flash& flash) {
+              return ControllerTransport(context, flash, mark, tag_archive);
+            },
+            {}, memory_arguments...) {}
 
   void release_inbox(InboxCursor cursor) override { get_transport().release_inbox(cursor); }
   /// The pump in the identity, unless an order has assigned another.
@@ -39,5 +48,7 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   }
   ValveVersion get_valve_version() const { return get_transport().get_valve().get_version(); }
 };
+
+using ControllerNode = BasicControllerNode<ControllerMeshMemory>;
 
 }  // namespace fieldmesh

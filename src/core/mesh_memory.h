@@ -18,9 +18,17 @@ class MeshMemory {
   MeshTables get_tables() { return {packets_, receipts_, reverse_paths_}; }
 
  private:
-  std::array<QueuedPacket, PacketCount> packets_{};
   std::array<QueuedReceipt, ReceiptCount> receipts_{};
   std::array<ReversePaths::Entry, ReversePathCount> reverse_paths_{};
+  std::array<QueuedPacket, PacketCount> packets_{};
+};
+
+/// Tables that the host owns. They need no initialization, and a node writes only the prefix of
+/// each that it uses, so a host with virtual memory pays for no more.
+struct HostMeshMemory {
+  MeshTables get_tables() const { return tables; }
+
+  MeshTables tables;
 };
 
 /// One controller may relay for all 3,333 of a pump.

@@ -85,7 +85,8 @@ TEST(PumpClusterTest, LandmarksConnectTwoClustersAndAreReplacedWhenTheyFail) {
   FaultScenario scenario = build_strip(kColumnCount);
   for (std::uint32_t row = 0; row < kRowCount; ++row) {
     for (std::uint32_t column = 0; column < 5; ++column) {
-      for (const NodeId id : {get_grid_id(column, row), get_grid_id(kColumnCount - 1 - column, row)})
+      for (const NodeId id :
+           {get_grid_id(column, row), get_grid_id(kColumnCount - 1 - column, row)})
         scenario.field.nodes[to_underlying(id) - 1].role = Role::kPump;
     }
   }

@@ -35,6 +35,7 @@ void remove_entries_if(std::span<Entry> set, auto predicate) {
 }  // namespace
 
 void ReversePaths::learn_path(NodeId id, std::uint8_t serial, const Neighbor& neighbor) {
+  if (const Entry last = find_entry(id); last.lifetime > 0 && !is_entry_of(last, id)) grow_sets();
   Entry& entry = find_entry(id);
   const bool is_outdated = is_entry_of(entry, id) && entry.lifetime >= kMinRecentLifetime &&
                            (unsigned{entry.serial} - serial) % kSerialCount <= kMaxOvertakenCount;
@@ -50,6 +51,20 @@ void ReversePaths::learn_path(NodeId id, std::uint8_t serial, const Neighbor& ne
   Entry* const first = get_set(set_index).data();
   std::move_backward(first, victim, victim + 1);
   *first = {get_tag(id) & 0x1FFFFU, neighbor.index & 0x1FU, serial & 0x7FU, kMaxLifetime};
+}
+
+void ReversePaths::grow_sets() {
+  const std::size_t old_size = entries_.size() / kSetCount;
+  const std::size_t new_size =
+      std::clamp<std::size_t>(2 * old_size, 1, storage_.size() / kSetCount);
+  if (new_size == old_size) return;
+  entries_ = storage_.first(new_size * kSetCount);
+  for (std::size_t set_index = kSetCount; set_index-- > 0;) {
+    const std::span<Entry> old_set = entries_.subspan(set_index * old_size, old_size);
+    const std::span<Entry> new_set = get_set(set_index);
+    if (set_index > 0) std::ranges::copy_backward(old_set, new_set.first(old_size).end());
+    std::ranges::fill(new_set.subspan(old_size), Entry{});
+  }
 }
 
 Entry* ReversePaths::find_redundant_entry(std::size_t set_index, NeighborIndex new_neighbor) {

@@ -28,9 +28,11 @@ class ReversePaths {
     std::uint32_t lifetime : 3 = 0;
   };
 
-  /// entries.size() is a multiple of kSetCount.
-  ReversePaths(NeighborTable& neighbors, std::span<Entry> entries)
-      : neighbors_(neighbors), entries_(entries) {}
+  /// storage.size() is a multiple of kSetCount. Its contents are ignored.
+  ReversePaths(NeighborTable& neighbors, std::span<Entry> storage)
+      : neighbors_(neighbors), storage_(storage) {
+    grow_sets();
+  }
 
   /// `serial` is that of the packet from `id` that `neighbor` has sent.
   void learn_path(NodeId id, std::uint8_t serial, const Neighbor& neighbor);
@@ -44,6 +46,8 @@ class ReversePaths {
   Instant run_timers(Instant now);
 
  private:
+  /// Doubles the size of the sets, as far as `storage_` allows.
+  void grow_sets();
   std::span<Entry> get_set(std::size_t set_index) const;
   /// Returns the entry of `id`, or else the one that it would replace.
   Entry& find_entry(NodeId id) const;
@@ -55,6 +59,8 @@ class ReversePaths {
 
   Instant age_at_{};
   NeighborTable& neighbors_;
+  std::span<Entry> storage_;
+  /// The prefix of `storage_` in use. Most nodes relay for few others.
   std::span<Entry> entries_;
   /// The node that each index means. Paths outlast a neighbour's restart, but not the reuse of its
   /// index.

@@ -108,7 +108,11 @@ void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts)
 
 void Router::adopt_boot_tag(Route& route, BootTag tag) {
   if (tag == BootTag{} || tag == route.boot_tag) return;
-  if (route.boot_tag != BootTag{}) advertiser_.trigger_beacon(kInactiveDelay);
+  if (route.boot_tag != BootTag{} && route.is_in_scope(environment_.get_time())) {
+    // A far route in use is a single path, on which no other node's beacon comes earlier.
+    const bool is_single_path = is_active(route) && route.scope.proximity == Proximity::kFar;
+    advertiser_.trigger_beacon(is_single_path ? environment_.get_reply_timeout() : kInactiveDelay);
+  }
   route.boot_tag = tag;
 }
 

@@ -28,8 +28,8 @@ bool verify_beacon_with_stolen_key(Knowledge& knowledge, const Frame& frame) {
 }
 
 /// Returns every recorded frame that carries a wrap, and the samples of the other protected frames.
-std::vector<Frame> list_protected_frames(const Recording& recording) {
-  std::vector<Frame> frames;
+std::deque<Frame> list_protected_frames(const Recording& recording) {
+  std::deque<Frame> frames;
   for (const ByteVector& bytes : recording.get_key_frames()) {
     const Frame frame = parse_frame(bytes).value();
     if (frame.header.type == FrameType::kStatus) frames.push_back(frame);
@@ -44,7 +44,7 @@ std::vector<Frame> list_protected_frames(const Recording& recording) {
 
 /// Opens the frames that stolen nodes were entitled to, and removes them from `frames`.
 nlohmann::ordered_json run_control(Knowledge& knowledge, const Field& field,
-                                   std::vector<Frame>& frames, ScenarioTime time,
+                                   std::deque<Frame>& frames, ScenarioTime time,
                                    ViolationList& log) {
   std::map<std::string, ControlCounts> counts{{"beacon", {}}, {"unicast", {}}, {"wrap", {}}};
   StolenSecrets& secrets = knowledge.secrets;
@@ -123,7 +123,7 @@ bool try_key(Crypto& crypto, const SymmetricKey& key, const Frame& frame) {
 }
 
 /// Tries the stolen secrets on `frames`, none of which they may open.
-nlohmann::ordered_json run_trials(Knowledge& knowledge, const std::vector<Frame>& frames,
+nlohmann::ordered_json run_trials(Knowledge& knowledge, const std::deque<Frame>& frames,
                                   ScenarioTime time, ViolationList& log) {
   const std::vector<SymmetricKey> keys = list_candidate_keys(knowledge);
   const std::size_t keys_per_frame =
@@ -184,7 +184,7 @@ std::size_t check_adopted_keys(const StolenSecrets& secrets, ScenarioRun& run, V
 
 nlohmann::ordered_json check_secrecy(Knowledge& knowledge, ScenarioRun& run, ScenarioTime end_time,
                                      ViolationList& log) {
-  std::vector<Frame> frames = list_protected_frames(knowledge.recording);
+  std::deque<Frame> frames = list_protected_frames(knowledge.recording);
   nlohmann::ordered_json report;
   report["stolen_node_count"] = knowledge.secrets.get_identities().size();
   report["control"] = run_control(knowledge, run.get_field(), frames, end_time, log);

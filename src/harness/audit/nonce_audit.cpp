@@ -8,8 +8,6 @@
 namespace fieldmesh::harness {
 namespace {
 
-constexpr std::size_t kInitialSlotCount = 1024;
-
 std::uint64_t hash_key_and_nonce(const SymmetricKey& key, const AeadNonce& nonce) {
   ByteBuffer<sizeof(key) + sizeof(nonce)> input;
   Writer(input).write_bytes(key).write_bytes(nonce);
@@ -25,34 +23,40 @@ void SealRecorder::seal_aead(const SymmetricKey& key, const AeadNonce& nonce,
       {hash_key_and_nonce(key, nonce), Reader(output.subspan(plaintext.size())).read_u32(), nonce});
 }
 
-NonceAudit::NonceAudit(ReuseHandler handle_reuse)
-    : handle_reuse_(std::move(handle_reuse)), slots_(kInitialSlotCount) {}
+NonceAudit::NonceAudit(ReuseHandler handle_reuse) : handle_reuse_(std::move(handle_reuse)) {
+  // Unequal sizes make the shards grow at different times.
+  std::size_t slot_count = 2 * shards_.size();
+  for (Shard& shard : shards_) shard.slots.resize(slot_count++);
+}
 
 void NonceAudit::check_seals(std::span<const Seal> seals) {
   for (const Seal& seal : seals) {
-    __builtin_prefetch(&slots_[seal.fingerprint.key_and_nonce_hash & (slots_.size() - 1)]);
+    const Shard& shard = get_shard(seal);
+    __builtin_prefetch(&shard.slots[shard.get_first_index(seal.fingerprint.key_and_nonce_hash)]);
   }
   for (const Seal& seal : seals) {
     const auto& [hash, tag_prefix, nonce] = seal.fingerprint;
-    Entry& slot = find_slot(hash);
+    Shard& shard = get_shard(seal);
+    Entry& slot = shard.find_slot(hash);
     if (slot.key_and_nonce_hash == 0) {
       slot = {hash, tag_prefix};
-      if (++entry_count_ > slots_.size() / 8 * 7) grow_table();
+      if (++shard.entry_count > shard.slots.size() / 8 * 7) shard.grow_slots();
     } else if (slot.tag_prefix != tag_prefix) {
       handle_reuse_(seal);
     }
   }
 }
 
-NonceAudit::Entry& NonceAudit::find_slot(std::uint64_t key_and_nonce_hash) {
-  for (std::uint64_t index = key_and_nonce_hash;; ++index) {
-    Entry& slot = slots_[index & (slots_.size() - 1)];
+NonceAudit::Entry& NonceAudit::Shard::find_slot(std::uint64_t key_and_nonce_hash) {
+  for (std::size_t index = get_first_index(key_and_nonce_hash);;) {
+    Entry& slot = slots[index];
     if (slot.key_and_nonce_hash == 0 || slot.key_and_nonce_hash == key_and_nonce_hash) return slot;
+    if (++index == slots.size()) index = 0;
   }
 }
 
-void NonceAudit::grow_table() {
-  for (const Entry& entry : std::exchange(slots_, std::vector<Entry>(2 * slots_.size()))) {
+void NonceAudit::Shard::grow_slots() {
+  for (const Entry& entry : std::exchange(slots, std::vector<Entry>(slots.size() * 3 / 2))) {
     if (entry.key_and_nonce_hash != 0) find_slot(entry.key_and_nonce_hash) = entry;
   }
 }

@@ -53,12 +53,24 @@ class NonceAudit {
     std::uint32_t tag_prefix = 0;
   };
 
-  Entry& find_slot(std::uint64_t key_and_nonce_hash);
-  void grow_table();
+  /// A part of the table that grows by itself, so that growth needs little extra memory.
+  struct Shard {
+    std::size_t get_first_index(std::uint64_t key_and_nonce_hash) const {
+      return (key_and_nonce_hash >> 32U) * slots.size() >> 32U;
+    }
+    Entry& find_slot(std::uint64_t key_and_nonce_hash);
+    void grow_slots();
+
+    std::vector<Entry> slots;  // Linear probing.
+    std::size_t entry_count = 0;
+  };
+
+  Shard& get_shard(const Seal& seal) {
+    return shards_[seal.fingerprint.key_and_nonce_hash % shards_.size()];
+  }
 
   ReuseHandler handle_reuse_;
-  std::vector<Entry> slots_;  // Linear probing; the size is a power of two.
-  std::size_t entry_count_ = 0;
+  std::array<Shard, 32> shards_;
 };
 
 }  // namespace fieldmesh::harness

@@ -32,6 +32,7 @@ Region::Region(World& world, RegionLayout layout)
                      [this](const SealFingerprint& fingerprint) {
                        reports_->add_seal({scheduler_.get_time(), current_node_, fingerprint});
                      }),
+      mesh_memories_(layout_.own_count),
       scheduler_(world.start_time),
       timers_(layout_.own_count),
       halo_frames_(layout_.nodes.size() - layout_.own_count),

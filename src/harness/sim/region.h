@@ -8,6 +8,7 @@
 #include <deque>
 #include <unordered_map>
 
+#include "core/mesh_memory.h"
 #include "crypto/host_crypto.h"
 #include "harness/sim/huge_page_allocator.h"
 #include "harness/sim/member_prefetcher.h"
@@ -16,6 +17,7 @@
 #include "harness/sim/report_log.h"
 #include "harness/sim/scheduler.h"
 #include "harness/sim/signal_inbox.h"
+#include "harness/sim/sparse_array.h"
 #include "harness/sim/timer_tree.h"
 #include "harness/sim/worker_pool.h"
 #include "harness/sim/world.h"
@@ -39,6 +41,7 @@ class Region final : private radio::MediumListener {
   TimerTree& get_timers() { return timers_; }
   radio::Medium& get_medium() { return medium_; }
   Crypto& get_crypto() { return seal_recorder_; }
+  MeshTables get_mesh_tables(LocalIndex node) { return mesh_memories_[node].get_tables(); }
   bool is_whole_field() const { return is_whole_field_; }
   /// Names the node whose handler runs, for the nonce audit.
   void set_current_node(NodeIndex node) { current_node_ = node; }
@@ -113,6 +116,7 @@ class Region final : private radio::MediumListener {
   HostCrypto host_crypto_;
   MemoizingCrypto memoizing_crypto_{host_crypto_};
   SealRecorder seal_recorder_;
+  SparseArray<ControllerMeshMemory> mesh_memories_;
   std::vector<NodeSlot, HugePageAllocator<NodeSlot>> nodes_;
   MemberPrefetcher firmware_prefetcher_;
 

@@ -1,6 +1,7 @@
 // A node's stored state in virtual time: its flash and, on a pump, its PumpStore.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <utility>
 
@@ -89,7 +90,7 @@ class SimulatedDisk final : public Flash {
   std::uint64_t operation_count_ = 0;
   std::uint64_t interrupted_operation_ = 0;
   std::function<void()> interrupt_handler_;
-  std::vector<Checkpoint> checkpoints_;  // Oldest first.
+  std::list<Checkpoint> checkpoints_;  // Oldest first.
   FlashWear wear_;
   std::unique_ptr<MeteredPumpStore> pump_store_;
   MemoryFlash flash_;

@@ -96,7 +96,9 @@ void SimulatedNode::create_firmware() {
                                        wall_clock, client_);
     firmware_ = pump_.get();
   } else {
-    firmware_ = &controller_.emplace(platform, identity_, settings, client_);
+    firmware_ =
+        &controller_.emplace(platform, identity_, settings, client_, HighWaterMark{}, nullptr,
+                             HostMeshMemory{region_.get_mesh_tables(local_index_)});
     const FieldNode& site = world_.run.get_field().get_node(index_);
     controller_->set_solar(site.is_solar);
     controller_->set_battery_percent(

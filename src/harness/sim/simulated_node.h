@@ -113,7 +113,7 @@ class SimulatedNode final : private WallClock {
   DropCounts earlier_drop_counts_{};
   std::unique_ptr<Snapshot> snapshot_;
   /// Inline, so that a handler does not wait for a pointer.
-  std::optional<ControllerNode> controller_;
+  std::optional<BasicControllerNode<HostMeshMemory>> controller_;
 };
 
 /// Indexed by NodeIndex. The regions own the nodes.

@@ -59,7 +59,11 @@ Simulation::Simulation(ScenarioRun& run, const SimulationOptions& options)
       recorder_(world_, regions_, nodes_, std::bind_front(&Simulation::visit_regions, this)),
       now_(world_.start_time),
       workers_(regions_.size() + 1, std::min(regions_.size(), options.max_thread_count)) {
-  visit_regions([this](Region& region) { region.create_nodes(nodes_); });
+  visit_regions([this](Region& region) {
+    // The checkpoints of one boot take as much memory as the node.
+    if (regions_.size() > 1) region.get_scheduler().set_horizon(world_.run.get_next_step_time());
+    region.create_nodes(nodes_);
+  });
   for (const auto& region : regions_) {
     for (const auto& source : regions_) region->subscribe_to_signals(*source);
   }
