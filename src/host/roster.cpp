@@ -15,8 +15,8 @@
 namespace fieldmesh {
 namespace {
 
-/// Over 600 bytes a row at 100,000 devices.
-constexpr std::size_t kMaxRosterBytes = std::size_t{64} << 20U;
+/// Over 500 bytes a row at kMaxDeviceCount.
+constexpr std::size_t kMaxRosterBytes = std::size_t{128} << 20U;
 constexpr std::size_t kMaxReportedErrorCount = 10;
 constexpr std::size_t kMaxSiteNameBytes = 200;
 /// Large enough for UTM and national grid coordinates.

@@ -17,7 +17,7 @@ constexpr std::string_view kByteOrderMark = "\uFEFF";
 constexpr std::size_t kHeaderSearchBytes = 65536;
 constexpr std::size_t kMaxColumnCount = 256;
 /// Twice the largest network.
-constexpr std::size_t kMaxRowCount = 200'000;
+constexpr std::size_t kMaxRowCount = 2 * kMaxDeviceCount;
 
 using Record = std::vector<std::string>;
 /// For each requested column, the index of its field in a record.

@@ -63,7 +63,7 @@ TEST_F(FarPumpTest, ProvisionedFarPumpIsFoundAndSurvivesABreakAndARotation) {
 }
 
 TEST_F(FarPumpTest, FormerFarPumpIsRefilledLongAfterTheMove) {
-  scenario.duration = 620s;
+  scenario.duration = 720s;
   scenario.traffic.commands_per_s = 0;
   for (const auto& [time, pump_id] : {std::pair(5s, far_pump_id), std::pair(100s, kPump)}) {
     ScenarioEvent& move = scenario.add_event(time, Action::kAssign, {controller_id});
