@@ -55,7 +55,7 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
     FIELDMESH_TRY(add_context(fmt::format("row {}", entry.row_number), merge_entry(entry)));
     changes.active_ids.push_back(entry.id);
   }
-  FIELDMESH_TRY(check_pump_count());
+  FIELDMESH_TRY(check_device_counts());
   // The roster may list only part of the field, and all sites must share one origin.
   std::vector<Site*> sites;
   sites.reserve(sites_.size());
@@ -174,7 +174,16 @@ Result<> SiteRegistry::check_replacements(const Roster& roster) const {
   return {};
 }
 
-Result<> SiteRegistry::check_pump_count() const {
+Result<> SiteRegistry::check_device_counts() const {
+  // kMaxDeviceCount and their spares. A pump's summary has room for these and the revoked ids.
+  constexpr std::size_t kMaxProvisionedCount = kIndexedIdLimit - kMaxRevokedCount;
+  static_assert(kMaxProvisionedCount >= kMaxDeviceCount + kMaxPumpCount);
+  const std::size_t device_count = std::ranges::count_if(
+      sites_, [&](const Site& site) { return !revoked_ids_.contains(site.id); });
+  if (device_count > kMaxProvisionedCount) {
+    return make_input_error("the network would have {} unrevoked devices; the limit is {}",
+                            device_count, kMaxProvisionedCount);
+  }
   const std::size_t pump_count = std::ranges::count_if(sites_, [&](const Site& site) {
     return site.role == Role::kPump && !revoked_ids_.contains(site.id);
   });
@@ -222,7 +231,7 @@ Result<> SiteRegistry::install_replacement(const Replacement& replacement) {
   record_revoked_count(revoked_ids_, site);
   revoked_ids_.insert(replacement.old_id);
   rebuild_indices();
-  return check_pump_count();
+  return check_device_counts();
 }
 
 /// Removes the spare's own site and returns its public key.

@@ -73,7 +73,7 @@ class SiteRegistry {
 
   /// Sets Site::is_retired of every site, and returns the ids that were not retired before.
   std::vector<NodeId> update_retired_sites(const Roster& roster);
-  [[nodiscard]] Result<> check_pump_count() const;
+  [[nodiscard]] Result<> check_device_counts() const;
 
  private:
   Result<> merge_entry(const RosterEntry& entry);

@@ -331,7 +331,7 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
         "or install those of the next `provision`: {}",
         fmt::join(state.unreported_reassigned_ids, ", "));
   }
-  FIELDMESH_TRY(SiteRegistry(state.sites, state.ledger.get_revoked_ids()).check_pump_count());
+  FIELDMESH_TRY(SiteRegistry(state.sites, state.ledger.get_revoked_ids()).check_device_counts());
   FIELDMESH_TRY(store.save_state());
   print_state(output, text, state);
   return {};

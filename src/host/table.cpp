@@ -7,6 +7,7 @@
 #include <cctype>
 #include <optional>
 
+#include "core/limits.h"
 #include "host/text.h"
 
 namespace fieldmesh {

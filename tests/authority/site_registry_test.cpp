@@ -36,6 +36,15 @@ TEST_F(SiteRegistryTest, ReassignsAControllerOnlyIfTheRosterNamesAPump) {
   EXPECT_EQ(registry.get_sites().size(), 6U);
 }
 
+TEST_F(SiteRegistryTest, HoldsTheLargestNetworkAndRefusesOneMoreDevice) {
+  std::string rows = "1,pump,Weir,0,0\n";
+  for (int id = 6; id <= 253'952; ++id)
+    rows += fmt::format("{},{},,9,9,{}\n", id, id < 133 ? "pump" : "controller", id < 133 ? "" : "1");
+  EXPECT_EQ(apply_rows(rows).value().added_count, 253'947U);
+  EXPECT_THAT(get_error_message(apply_rows("1,pump,Weir,0,0\n300000,controller,,9,9,1\n")),
+              HasSubstr("253953 unrevoked devices; the limit is 253952"));
+}
+
 TEST_F(SiteRegistryTest, RefusesARoleChange) {
   EXPECT_THAT(get_error_message(apply_rows("2,pump,,0,0")), HasSubstr("row 2: id 2 is already"));
 }

@@ -73,8 +73,8 @@ def test_return_can_be_signed_again(run_json):
 
 def test_withdrawal_does_not_exceed_the_pump_limit(run_json):
     run_json("revoke 2 --yes")
-    add_devices(run_json, (f"{node_id},pump,\n" for node_id in range(100, 131)))
-    assert "33 pumps" in run_json("authority withdraw 2", expected_status=2)["error"]
+    add_devices(run_json, (f"{node_id},pump,\n" for node_id in range(100, 227)))
+    assert "129 pumps" in run_json("authority withdraw 2", expected_status=2)["error"]
     assert run_json("authority status")["revoked_ids"] == [2]
 
 

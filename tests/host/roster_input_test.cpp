@@ -72,8 +72,8 @@ TEST(RosterInputTest, LimitsRowsAndColumns) {
   std::string text = "id,role\n";
   EXPECT_THAT(get_error_message(parse_roster(text + std::string(256, ',') + "a")),
               HasSubstr("row 2 has more than 256 columns"));
-  for (int count = 0; count <= 200'000; ++count) text += "1\n";
-  EXPECT_THAT(get_error_message(parse_roster(text)), HasSubstr("more than 200000 rows"));
+  for (int count = 0; count <= 500'000; ++count) text += "1\n";
+  EXPECT_THAT(get_error_message(parse_roster(text)), HasSubstr("more than 500000 rows"));
 }
 
 }  // namespace

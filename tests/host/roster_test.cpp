@@ -55,8 +55,8 @@ TEST(RosterTest, RejectsAnInvalidTable) {
   EXPECT_THAT(get_error_message(parse_roster("id,role,ID\n")), HasSubstr("more than one column"));
   std::string text = "id,role,x,y\n";
   EXPECT_THAT(get_error_message(parse_roster(text)), HasSubstr("0 pumps"));
-  for (int id = 1; id <= 33; ++id) text += fmt::format("{},pump,0,0\n", id);
-  EXPECT_THAT(get_error_message(parse_roster(text)), HasSubstr("33 pumps"));
+  for (int id = 1; id <= 129; ++id) text += fmt::format("{},pump,0,0\n", id);
+  EXPECT_THAT(get_error_message(parse_roster(text)), HasSubstr("129 pumps"));
 }
 
 TEST(RosterTest, ReportsTheFirstTenInvalidRows) {
