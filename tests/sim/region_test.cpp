@@ -15,7 +15,8 @@ constexpr std::string_view kScenario = R"(
   traffic = { reading_interval_s = 5 }
   event = [
     { at_s = 1, action = "steal", nodes = { near = [0, 0], count = 1 }, attacks = ["replay"] },
-    { at_s = 1, action = "steal", nodes = { near = [1800, 0], count = 1 }, attacks = ["replay"] },
+    { at_s = 1, action = "steal", nodes = { near = [1800, 0], count = 1 }, attacks = [
+      "replay", "grind_key", "impersonate"] },
     { at_s = 2, action = "restart", nodes = { fraction = 0.2, seed = 1 } },
     { at_s = 3, action = "partition", nodes = { rect = [0, 0, 700, 450] } },
     { at_s = 4, action = "revoke", nodes = { near = [0, 0], count = 1 }, via = [1] },
@@ -67,6 +68,13 @@ TEST(RegionTest, ResultDoesNotDependOnTheThreadCount) {
     EXPECT_EQ(actual.report, expected.report);
     EXPECT_TRUE(actual.frames == expected.frames);
   }
+}
+
+TEST(RegionTest, ReportHasTheAttacksAndKeysOfEveryRegion) {
+  const nlohmann::ordered_json report = record_trace(kScenario, 1).report;
+  EXPECT_GT(report["attack_attempts"]["grind_key"], 0);
+  // Those of the two epochs, and the ones that the second region's thief has generated.
+  EXPECT_GT(report["secrecy"]["obtained_epoch_key_count"], 2);
 }
 
 TEST(RegionTest, OrderCrossesBordersButNotAPartition) {

@@ -30,7 +30,32 @@ Adversary::Adversary(ScenarioRun& run)
                                       knowledge_->order_flash);
 }
 
+Adversary::Adversary(const Adversary& source, radio::Random random)
+    : run_(source.run_),
+      is_recording_(source.is_recording_),
+      knowledge_(std::make_unique<Knowledge>(*source.knowledge_, random)),
+      attacks_(source.attacks_) {}
+
 Adversary::~Adversary() = default;
+
+Adversary& Adversary::create_replica() {
+  return *replicas_.emplace_back(
+      new Adversary(*this, radio::Random(knowledge_->random.draw_bits())));
+}
+
+void Adversary::synchronize_replicas() {
+  const auto copy_keys = [](const std::vector<StolenEpochKey>& keys, Adversary& destination) {
+    for (const auto& [key, state_digest, holders, is_genuine] : keys) {
+      for (const NodeId holder : holders)
+        destination.knowledge_->secrets.add_epoch_key(key, state_digest, holder, is_genuine);
+    }
+  };
+  if (replicas_.empty()) return;
+  for (const auto& replica : replicas_)
+    copy_keys(replica->knowledge_->secrets.take_changed_keys(), *this);
+  const std::vector<StolenEpochKey> keys = knowledge_->secrets.take_changed_keys();
+  for (const auto& replica : replicas_) copy_keys(keys, *replica);
+}
 
 bool Adversary::has_attacks() const { return knowledge_->has_attacks; }
 
@@ -39,12 +64,14 @@ void Adversary::record_transmission(const radio::Transmission& transmission) {
   const auto frame = parse_frame(transmission.bytes);
   // A frame with a false source is a thief's own forgery or replay.
   if (!frame || frame->header.source != run_.get_field().get_id(transmission.sender)) return;
-  if (knowledge_->recording.add_frame(transmission.sender, *frame)) {
-    knowledge_->secrets.analyze_frame(*frame);
-  }
+  if (!knowledge_->recording.add_frame(transmission.sender, *frame)) return;
+  knowledge_->secrets.analyze_frame(*frame);
+  if (!is_handshake(frame->header.type) && !carries_wraps(frame->header.type)) return;
+  for (const auto& replica : replicas_) replica->knowledge_->secrets.analyze_frame(*frame);
 }
 
 void Adversary::handle_step(const Step& step) {
+  for (const auto& replica : replicas_) replica->handle_step(step);
   if (step.action == Action::kSteal) steal_nodes(step);
   if (step.move_to) knowledge_->moved_nodes.insert(step.nodes.begin(), step.nodes.end());
   if (step.action == Action::kPartition) knowledge_->is_field_partitioned = true;
@@ -94,7 +121,12 @@ std::optional<Epoch> Adversary::find_key_epoch(const Frame& frame) {
 }
 
 void Adversary::add_results(Measurements& measurements) {
+  synchronize_replicas();
   measurements.attack_attempts = attempt_counts_;
+  for (const auto& replica : replicas_) {
+    std::ranges::transform(measurements.attack_attempts, replica->attempt_counts_,
+                           measurements.attack_attempts.begin(), std::plus{});
+  }
   if (attacks_.empty()) return;
   ViolationList log;
   measurements.extra["secrecy"] = check_secrecy(*knowledge_, run_, measurements.end_time, log);

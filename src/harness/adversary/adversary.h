@@ -19,6 +19,12 @@ class Adversary {
   explicit Adversary(ScenarioRun& run);
   ~Adversary();
 
+  /// Returns a copy for thieves that run on another thread, though never during a call of this
+  /// object. It follows the transmissions and steps of this object, and adds to its results.
+  Adversary& create_replica();
+  /// Gives this object and all replicas the keys that their thieves have generated.
+  void synchronize_replicas();
+
   /// The medium's tap.
   void record_transmission(const radio::Transmission& transmission);
   /// A kSteal takes the identities of the step's nodes and sets their attacks. Any step with an
@@ -39,6 +45,7 @@ class Adversary {
  private:
   friend class Thief;
 
+  Adversary(const Adversary& source, radio::Random random);
   void steal_nodes(const Step& step);
 
   ScenarioRun& run_;
@@ -46,6 +53,7 @@ class Adversary {
   std::unique_ptr<Knowledge> knowledge_;
   std::map<NodeIndex, std::vector<Attack>> attacks_;
   std::array<std::uint64_t, kAttackNames.size()> attempt_counts_{};
+  std::vector<std::unique_ptr<Adversary>> replicas_;
 };
 
 }  // namespace fieldmesh::harness

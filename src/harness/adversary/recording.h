@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <mutex>
 #include <unordered_map>
 #include <vector>
 
@@ -44,8 +45,12 @@ class Recording {
   /// Newest first.
   std::vector<ByteView> list_key_frames(NodeIndex sender) const;
   const Samples& get_samples() const { return samples_; }
-  /// Returns samples of the frames that `source` has sent since the first call for it.
-  const SamplesByType& watch_source(NodeId source) { return watched_sources_[source]; }
+  /// Returns samples of the frames that `source` has sent since the first call for it. Threads may
+  /// call it concurrently with each other and with the const methods.
+  const SamplesByType& watch_source(NodeId source) {
+    const std::scoped_lock lock(watch_mutex_);
+    return watched_sources_[source];
+  }
 
  private:
   static constexpr std::uint32_t kNoIndex = UINT32_MAX;
@@ -61,6 +66,7 @@ class Recording {
   /// For each key frame, the index of its sender's previous one.
   std::vector<std::uint32_t> previous_indices_;
   Samples samples_;
+  std::mutex watch_mutex_;
   std::unordered_map<NodeId, SamplesByType> watched_sources_;
 };
 

@@ -11,11 +11,30 @@ constexpr std::size_t kMaxPartyCount = 32;
 
 }  // namespace
 
+StolenSecrets::StolenSecrets(Crypto& crypto, const StolenSecrets& source)
+    : crypto_(crypto),
+      identities_(source.identities_),
+      links_(source.links_),
+      peers_(source.peers_),
+      states_(source.states_),
+      epoch_keys_(source.epoch_keys_) {
+  for (const StolenEpochKey* stolen : source.genuine_keys_)
+    genuine_keys_.push_back(&epoch_keys_.at(stolen->key.commitment));
+}
+
+std::vector<StolenEpochKey> StolenSecrets::take_changed_keys() {
+  std::vector<StolenEpochKey> keys;
+  for (const KeyCommitment& commitment : changed_commitments_)
+    keys.push_back(epoch_keys_.at(commitment));
+  changed_commitments_.clear();
+  return keys;
+}
+
 void StolenSecrets::add_epoch_key(const EpochKey& key, const StateDigest& state_digest,
                                   NodeId holder, bool is_genuine) {
   StolenEpochKey& stolen =
       epoch_keys_.try_emplace(key.commitment, StolenEpochKey{key, state_digest}).first->second;
-  stolen.holders.insert(holder);
+  if (stolen.holders.insert(holder).second) changed_commitments_.insert(key.commitment);
   if (is_genuine && !stolen.is_genuine) genuine_keys_.push_back(&stolen);
   stolen.is_genuine |= is_genuine;
   states_.add_state({key.epoch, state_digest});

@@ -32,6 +32,7 @@ struct OpenedFrame {
 class StolenSecrets {
  public:
   explicit StolenSecrets(Crypto& crypto) : crypto_(crypto) {}
+  StolenSecrets(Crypto& crypto, const StolenSecrets& source);
 
   void add_identity(const Identity& identity) { identities_[identity.get_id()] = identity; }
   void set_initial_log(const RevocationState& state, const MemoryFlash& flash) {
@@ -42,6 +43,8 @@ class StolenSecrets {
   }
   void add_epoch_key(const EpochKey& key, const StateDigest& state_digest, NodeId holder,
                      bool is_genuine = true);
+  /// Returns the keys that have been added or gained a holder since the last call.
+  std::vector<StolenEpochKey> take_changed_keys();
   /// Derives what `frame` discloses. The frames of each link must arrive in their original order.
   void analyze_frame(const Frame& frame);
 
@@ -85,6 +88,7 @@ class StolenSecrets {
   std::map<KeyCommitment, StolenEpochKey> epoch_keys_;
   /// An index, because attacks add thousands of other keys.
   std::vector<const StolenEpochKey*> genuine_keys_;
+  std::set<KeyCommitment> changed_commitments_;
 };
 
 }  // namespace fieldmesh::harness

@@ -37,6 +37,7 @@ class Region final : private radio::MediumListener {
   // ---- For the region's nodes ----
 
   World& get_world() const { return world_; }
+  Adversary& get_adversary() const { return *adversary_; }
   Scheduler& get_scheduler() { return scheduler_; }
   TimerTree& get_timers() { return timers_; }
   radio::Medium& get_medium() { return medium_; }
@@ -75,6 +76,8 @@ class Region final : private radio::MediumListener {
   void schedule_offer(SimulatedNode& node, const Offer& offer) {
     offers_.emplace_back(&node, offer);
   }
+  /// For the region's thieves, instead of the World's.
+  void set_adversary(Adversary& adversary) { adversary_ = &adversary; }
   /// Also truncates the node's frame in the other regions.
   void power_off_radio(LocalIndex node);
   void apply_step_to_medium(const Step& step);
@@ -103,6 +106,7 @@ class Region final : private radio::MediumListener {
   void run_earliest_timer();
 
   World& world_;
+  Adversary* adversary_ = &world_.adversary;
   const RegionLayout layout_;
   const bool is_whole_field_;
   std::unordered_map<NodeIndex, LocalIndex> local_indices_;

@@ -174,7 +174,7 @@ void SimulatedNode::surrender_to_thief() {
 
 void SimulatedNode::attach_thief() {
   thief_ = std::make_unique<Thief>(
-      world_.adversary, index_,
+      region_.get_adversary(), index_,
       ThiefHardware{cpu_, radio_,
                     [this](bool is_promiscuous) { radio_.set_promiscuous(is_promiscuous); },
                     radio_.has_outstanding_request()});

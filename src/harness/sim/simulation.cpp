@@ -54,7 +54,6 @@ Regions create_regions(World& world, const SimulationOptions& options) {
 Simulation::Simulation(ScenarioRun& run, const SimulationOptions& options)
     : world_(run),
       regions_(create_regions(world_, options)),
-      world_tasks_{regions_.size()},
       nodes_(run.get_field().get_node_count()),
       recorder_(world_, regions_, nodes_, std::bind_front(&Simulation::visit_regions, this)),
       now_(world_.start_time),
@@ -160,11 +159,7 @@ void Simulation::run_events(ScenarioTime limit) {
 }
 
 Duration Simulation::get_batch_duration() const {
-  const std::size_t attacked_region_count = world_tasks_.size() - 1;
-  if (attacked_region_count == 0) return kBatchDuration;
-  if (attacked_region_count == 1) return kAttackBatchDuration;
-  // One region can finish a batch before another starts only if it is shorter than the lookahead.
-  return world_.run.get_scenario().mesh.profile.turnaround - 1us;
+  return attacked_regions_.empty() ? kBatchDuration : kAttackBatchDuration;
 }
 
 void Simulation::run_batch() {
@@ -173,17 +168,19 @@ void Simulation::run_batch() {
 }
 
 TaskStatus Simulation::resume_task(std::size_t task_index) {
-  const auto entry = std::ranges::find(world_tasks_, task_index);
-  if (entry == world_tasks_.begin()) {
+  const std::size_t report_task_index = regions_.size();
+  if (task_index == report_task_index) {
     deliver_previous_reports();
     return TaskStatus::kFinished;
   }
-  if (entry != world_tasks_.end() && !workers_.is_finished(*std::prev(entry)))
+  if (attacked_regions_.contains(regions_[task_index].get()) &&
+      !workers_.is_finished(report_task_index))
     return TaskStatus::kBlocked;
   return regions_[task_index]->advance_towards(now_);
 }
 
 void Simulation::deliver_previous_reports() {
+  world_.adversary.synchronize_replicas();
   merged_reports_.clear();
   for (const auto& region : regions_) {
     const ReportLog& reports = region->get_previous_reports();
@@ -217,15 +214,15 @@ void Simulation::execute_next_step() {
   world_.audit.handle_step(step);
   world_.adversary.handle_step(step);
   for (const NodeIndex node : step.nodes) apply_step_to_node(step, *nodes_[node]);
+  world_.adversary.synchronize_replicas();
   for (const NodeIndex node : step.via) nodes_[node]->submit_order(step.order);
 }
 
 void Simulation::add_thief_regions(std::span<const NodeIndex> thieves) {
   for (const NodeIndex thief : thieves) {
-    const std::size_t index =
-        std::ranges::find(regions_, &nodes_[thief]->get_region(), &std::unique_ptr<Region>::get) -
-        regions_.begin();
-    if (std::ranges::count(world_tasks_, index) == 0) world_tasks_.push_back(index);
+    Region& region = nodes_[thief]->get_region();
+    if (attacked_regions_.insert(&region).second && attacked_regions_.size() > 1)
+      region.set_adversary(world_.adversary.create_replica());
   }
 }
 

@@ -2,6 +2,8 @@
 // not depend on the number of threads.
 #pragma once
 
+#include <set>
+
 #include "harness/sim/measurement_recorder.h"
 #include "harness/sim/worker_pool.h"
 #include "host/parallel.h"
@@ -66,10 +68,9 @@ class Simulation {
   World world_;
   std::deque<radio::Tap> taps_;
   Regions regions_;
-  /// Each region is the task of its index, and one more task delivers the reports. Those listed
-  /// here use the World, so they run one after the other: the reports, then each region with an
-  /// attacker.
-  std::vector<std::size_t> world_tasks_;
+  /// Each region is the task of its index, and one more task delivers the reports. These regions
+  /// wait for that task, because it changes what their thieves read.
+  std::set<const Region*> attacked_regions_;
   SimulatedNodes nodes_;
   MeasurementRecorder recorder_;
   /// The time that every region has reached, or is running to.

@@ -21,7 +21,7 @@ struct World {
   ViolationList violations;
   NonceAudit nonce_audit;
   FrameAudit audit;
-  /// Attacking thieves use it directly, so their regions run consecutively.
+  /// The attacking thieves of one region use it directly, and those of each other region a replica.
   Adversary adversary;
 };
 
