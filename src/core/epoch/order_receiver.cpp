@@ -5,6 +5,8 @@ namespace {
 
 /// A partial order that has not grown for this many reply timeouts has stalled.
 constexpr int kStallReplyTimeouts = 12;
+/// Ends a backlog whose sender has claimed an epoch that it does not have.
+constexpr Duration kBacklogTimeout = 30s;
 
 std::uint16_t get_token_index(const OrderHead& head) { return head.token ? head.token->index : 0; }
 
@@ -53,6 +55,7 @@ std::optional<OrderOutcome> OrderReceiver::merge_chunk(const OrderChunkMessage& 
   const auto head = admit_head(message, source);
   if (!head && classify_chunk(message.position) != ChunkRelation::kExpected) return std::nullopt;
   const bool is_displacing = head && source != nullptr && is_partial_order_growing();
+  const Epoch previous_epoch = revocations_.get_state().epoch;
   const RevocationLog::Result result =
       head ? key_manager_.merge_head(message.sender_epoch, *head)
            : key_manager_.merge_chunk(message.sender_epoch, message.chunk);
@@ -61,6 +64,10 @@ std::optional<OrderOutcome> OrderReceiver::merge_chunk(const OrderChunkMessage& 
     record_forgery(*head, source);
   }
   if (!result || result == OrderOutcome::kRedundant) return std::nullopt;
+  if (head && (previous_epoch >= backlog_.epoch || now >= backlog_.expires_at))
+    backlog_ = {.first_id = head->id};
+  backlog_.epoch = std::max(backlog_.epoch, message.sender_epoch);
+  backlog_.expires_at = now + kBacklogTimeout;
   const Instant stalls_at = now + kStallReplyTimeouts * environment_.get_reply_timeout();
   if (result == OrderOutcome::kIncomplete) {
     if (is_displacing) displaceable_until_ = {};

@@ -45,6 +45,11 @@ class OrderReceiver {
   /// Counts the stored orders, and a partial one that is growing and arrives for the first time.
   /// Passing on any other would let two heads that nobody completes circulate for ever.
   std::size_t get_shared_order_count() const;
+  /// The first of the orders that have arrived last, from neighbours that had further ones. It is
+  /// past the end of the log if there are none.
+  std::size_t find_backlog_index() const {
+    return revocations_.find_readable_order(backlog_.first_id).value_or(SIZE_MAX);
+  }
 
  private:
   struct PartialOrder {
@@ -53,6 +58,14 @@ class OrderReceiver {
     bool proves_new_state = false;
     bool is_first_arrival = false;
     bool fits_in_burst = false;
+  };
+
+  /// Orders that arrive in a row. It only affects the sequence of answers.
+  struct Backlog {
+    OrderId first_id{};
+    /// The highest that their senders have claimed.
+    Epoch epoch{};
+    Instant expires_at{};
   };
 
   /// A table index can pass to another neighbour, which starts with a full budget.
@@ -76,6 +89,7 @@ class OrderReceiver {
   /// After each applied order, one requested head may displace a short partial order until then.
   /// Otherwise one lost chunk would make a node that lacks many orders refuse whole answers.
   Instant displaceable_until_{};
+  Backlog backlog_;
   /// Several neighbours relay the same forgery before they have checked it.
   StaticVector<ChunkHash, 4> recent_forgeries_;
   int forgery_credit_ = 0;

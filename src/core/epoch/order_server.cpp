@@ -79,9 +79,16 @@ bool OrderServer::add_missing_chunks(Neighbor& requester, const OrderRequest& re
   if (const auto index = revocations.find_readable_order(partial.order_id))
     add_order(*index, partial);
   const std::size_t order_count = receiver_.get_shared_order_count();
-  const std::size_t cursor_index = revocations.find_order(request.cursor).value_or(0);
-  for (std::size_t offset = order_count; offset-- > 0 && frames.size() < max_chunk_count;) {
-    const std::size_t index = (cursor_index + offset) % order_count;
+  // The last backlog has arrived newest first. Passing it on in that sequence keeps all the nodes
+  // behind a heal at the same partial order, so that each can continue with any neighbour.
+  const std::size_t backlog_index = std::min(receiver_.find_backlog_index(), order_count);
+  const std::size_t backlog_size = order_count - backlog_index;
+  std::size_t first_rank = 0;
+  if (const auto index = revocations.find_order(request.cursor))
+    first_rank = 1 + (*index < backlog_index ? order_count - 1 - *index : *index - backlog_index);
+  for (std::size_t offset = 0; offset < order_count && frames.size() < max_chunk_count; ++offset) {
+    const std::size_t rank = (first_rank + offset) % order_count;
+    const std::size_t index = rank < backlog_size ? backlog_index + rank : order_count - 1 - rank;
     const OrderId id = revocations.get_order_id(index);
     if (id != partial.order_id && !request.known_orders.may_contain_id(id))
       add_order(index, {id, 0});

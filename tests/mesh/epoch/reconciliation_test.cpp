@@ -77,6 +77,36 @@ TEST_F(ReconciliationTest, RestartedPumpReconcilesWithANeighborThatShowsItsKeyOn
   EXPECT_TRUE(pump.get_status().is_reconciled);
 }
 
+// Neighbours that fetch in different sequences hold different partial orders, and block each other.
+TEST(Backlog, EachHopFetchesTheNewestOrderFirst) {
+  TestMesh mesh;
+  auto& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  auto& relay = mesh.add_device<NodeDevice>(NodeId{2});
+  auto& leaf = mesh.add_device<NodeDevice>(NodeId{3});
+  for (std::uint32_t first_id = 1000; first_id < 300'000; first_id += 80'000) {
+    std::vector<NodeId> ids;
+    for (std::uint32_t index = 0; index < 700; ++index)
+      ids.push_back(NodeId{first_id + 97 * index});
+    ASSERT_TRUE(pump.get_node().submit_order(mesh.authority.sign_revocation(ids).value().bytes));
+  }
+  mesh.run_for(30s);
+  mesh.connect_devices(pump.id, relay.id);
+  mesh.run_for(30s);
+  mesh.connect_devices(relay.id, leaf.id);
+  mesh.run_for(30s);
+
+  const RevocationLog& signed_orders = pump.get_revocation_log();
+  const std::size_t order_count = signed_orders.get_order_count();
+  ASSERT_GE(order_count, 3U);
+  for (NodeDevice* device : {&relay, &leaf}) {
+    const RevocationLog& fetched_orders = device->get_revocation_log();
+    ASSERT_EQ(fetched_orders.get_order_count(), order_count);
+    for (std::size_t index = 0; index < order_count; ++index)
+      EXPECT_EQ(fetched_orders.get_order_id(index),
+                signed_orders.get_order_id(order_count - 1 - index));
+  }
+}
+
 TEST(Repair, NodeWithFewLinksGetsAStatusHoweverOftenItWasServed) {
   TestMesh mesh;
   std::vector devices{&mesh.add_device<NodeDevice>(kMeshPumpId)};
