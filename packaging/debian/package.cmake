@@ -11,7 +11,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 # The headers of fieldmesh::core include tl/expected.hpp.
-set(CPACK_DEBIAN_PACKAGE_DEPENDS libexpected-dev)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libexpected-dev, tzdata")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "mosquitto, python3, wireshark")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm)

@@ -7,6 +7,9 @@
 namespace fieldmesh {
 namespace {
 
+/// `fieldmesh-station` has it, because programs are in the station's files.
+constexpr const char* kProgramCommandName = "program";
+
 /// In the order of --help.
 void add_commands(CLI::App& app) {
   add_authority_commands(app);
@@ -24,11 +27,13 @@ void add_commands(CLI::App& app) {
   add_send_command(app);
   add_inbox_command(app);
   add_valve_command(app);
+  app.add_subcommand(kProgramCommandName,
+                     "Schedule irrigation: set, preview, pause and review programs");
 }
 
-/// Replaces this process with `fieldmesh-harness`. Returns an exit code only if that fails.
-int execute_harness_program(char** arguments) {
-  const std::filesystem::path path = get_executable_path().replace_filename("fieldmesh-harness");
+/// Replaces this process with the program `name`. Returns an exit code only if that fails.
+int execute_sibling_program(const char* name, char** arguments) {
+  const std::filesystem::path path = get_executable_path().replace_filename(name);
   execv(path.c_str(), arguments);
   Output(/*is_json=*/false)
       .print_error(make_failure("cannot run {}: {}", path.native(), describe_errno()).value());
@@ -41,8 +46,10 @@ int execute_harness_program(char** arguments) {
 int main(int argc, char** argv) {
   const std::string_view name = argc > 1 ? argv[1] : "";
   if (std::ranges::count(fieldmesh::kHarnessCommands, name, &fieldmesh::HarnessCommand::name) > 0) {
-    return fieldmesh::execute_harness_program(argv);
+    return fieldmesh::execute_sibling_program("fieldmesh-harness", argv);
   }
+  if (name == fieldmesh::kProgramCommandName)
+    return fieldmesh::execute_sibling_program("fieldmesh-station", argv);
   return fieldmesh::run_command_line("fieldmesh",
                                      "Operate, plan and test an encrypted irrigation mesh",
                                      fieldmesh::add_commands, argc, argv);

@@ -50,6 +50,7 @@ std::optional<Json> CommandMethods::execute_method(const std::string& method, Re
   if (method == "valve_close") return send_valve_command(request, kCloseCommand);
   if (method == "valve_cancel") return cancel_valve_commands(request);
   if (method == "valve_status") return get_valve_status(request);
+  if (method == "open_valves") return open_limit_.describe_usage(request);
   if (method == "version_token") return read_version_token(request);
   if (method == "request_status") return check_request_id(request);
   return std::nullopt;
@@ -105,8 +106,10 @@ Json CommandMethods::send_valve_command(Request& request, ValveCommand command,
   const CommandOrigin origin = take_command_origin(request);
   OpenOrigin open_origin;
   take_valve_condition(request, command, open_origin);
-  request.reject_unknown_fields();
   const bool is_close = command.action == ValveAction::kClose;
+  const auto max_open_count =
+      is_close ? std::nullopt : request.take_optional<std::uint64_t>("max_open");
+  request.reject_unknown_fields();
   if (const auto first = is_close ? find_close_request(request_id) : find_request(request_id)) {
     const ValveCommand stored = make_valve_status(*first).command;
     check_retry(*first, controller, MessageKind::kValve,
@@ -123,6 +126,7 @@ Json CommandMethods::send_valve_command(Request& request, ValveCommand command,
     } else {
       deduct_wait(origin, command);
     }
+    if (command.is_valid()) open_limit_.check_open(controller, max_open_count);
   }
   // Another pump may have closed the valve during the wait.
   if (origin.issued_at) {
@@ -131,7 +135,10 @@ Json CommandMethods::send_valve_command(Request& request, ValveCommand command,
   }
   const auto id = node_.stage_valve_command(controller, command, request_id, open_origin);
   if (!id) throw RequestFailure(id.error());
-  if (!is_close) order_.record_command(controller, CommandOrder::Kind::kOpen, origin);
+  if (!is_close) {
+    order_.record_command(controller, CommandOrder::Kind::kOpen, origin);
+    open_limit_.record_open(controller, command.expiry + command.duration);
+  }
   if (!is_close && unstored_close_ids_.contains(controller)) {
     node_.get_staged_commands().await_commit([this, controller](bool is_stored) {
       if (is_stored) unstored_close_ids_.erase(controller);

@@ -6,6 +6,7 @@
 #include "daemon/command_order.h"
 #include "daemon/expiry_converter.h"
 #include "daemon/node_role.h"
+#include "daemon/open_valve_limit.h"
 #include "pump/pump_node.h"
 #include "station/sqlite_pump_store.h"
 
@@ -14,8 +15,12 @@ namespace fieldmesh::daemon {
 class CommandMethods {
  public:
   CommandMethods(PumpNode& node, station::SqlitePumpStore& store, ExpiryConverter& wall_clock,
-                 SteadyTime started_at)
-      : node_(node), store_(store), wall_clock_(wall_clock), order_(started_at) {}
+                 SteadyTime started_at, std::optional<std::size_t> max_open_count)
+      : node_(node),
+        store_(store),
+        wall_clock_(wall_clock),
+        order_(started_at),
+        open_limit_(node, store, max_open_count) {}
 
   // As in NodeRole.
   static bool is_batched_method(const std::string& method);
@@ -62,6 +67,7 @@ class CommandMethods {
   station::SqlitePumpStore& store_;
   ExpiryConverter& wall_clock_;
   CommandOrder order_;
+  OpenValveLimit open_limit_;
   /// The disk has refused the restore's close for these, and no stored open has replaced it.
   std::set<NodeId> unstored_close_ids_;
   SteadyTime close_retry_at_;

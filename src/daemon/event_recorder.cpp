@@ -34,6 +34,10 @@ void EventRecorder::on_revocation(NodeId id) {
   has_changes_ = true;
 }
 
+void EventRecorder::on_valve_changed(bool is_open) {
+  spdlog::info("the valve is {}", is_open ? "open" : "closed");
+}
+
 void EventRecorder::on_route_changed(bool is_reachable) {
   record_event(client::RouteEvent{is_reachable});
   spdlog::info("{} the route to the pump", is_reachable ? "gained" : "lost");

@@ -30,6 +30,7 @@ class EventRecorder final : public Observer {
   void on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) override;
   void on_epoch_retired(Epoch epoch) override;
   void on_revocation(NodeId id) override;
+  void on_valve_changed(bool is_open) override;
   void on_route_changed(bool is_reachable) override;
   void on_inbox_changed() override { has_changes_ = true; }
   void on_message_settled(NodeId receiver, MessageId id, MessageState state) override;

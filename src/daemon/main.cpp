@@ -40,8 +40,9 @@ Result<> run_node(const DaemonOptions& options) {
   FIELDMESH_TRY_ASSIGN(FileFlash flash, FileFlash::open_image(directory.get_flash_path()));
   NodeHost host(io_context, identity, directory, flash, create_radio);
   const auto create_role = [&](const RoleContext& context) {
-    return identity.is_pump() ? create_pump_role(context, options.site_list_path)
-                              : create_controller_role(context, options.is_solar);
+    return identity.is_pump()
+               ? create_pump_role(context, options.site_list_path, options.max_open_count)
+               : create_controller_role(context, options.is_solar);
   };
   FIELDMESH_TRY(host.start_node(options.settings, create_role));
   LocalServer server(io_context, host);

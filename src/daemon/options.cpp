@@ -1,6 +1,7 @@
 #include "daemon/options.h"
 
 #include <CLI/CLI.hpp>
+#include <charconv>
 
 #include "client/protocol.h"
 #include "host/command_line.h"
@@ -74,6 +75,17 @@ tl::expected<DaemonOptions, int> parse_options(int argument_count, char** argume
   app.add_option("--sites", options.site_list_path,
                  "A pump checks its revocations against this site list (default: DIR/sites.json)")
       ->type_name("FILE");
+  app.add_option_function<std::string>(
+         "--max-open",
+         [&options](const std::string& text) {
+           std::size_t count = 0;
+           const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+           if (error != std::errc{} || *end != '\0' || count == 0)
+             throw CLI::ValidationError("--max-open", "expected a whole number of at least 1");
+           options.max_open_count = count;
+         },
+         "A pump refuses to have more valves open at once (default: no limit)")
+      ->type_name("COUNT");
   add_mesh_options(app, options.settings);
   app.add_flag("--solar", options.is_solar,
                "This controller has a solar panel, so neighbours prefer it as a relay");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <tl/expected.hpp>
 
@@ -18,6 +19,7 @@ struct DaemonOptions {
   std::filesystem::path serial_device;
   MeshSettings settings;
   bool is_solar = false;
+  std::optional<std::size_t> max_open_count;
   std::string log_level = "info";
 };
 

@@ -24,13 +24,14 @@ constexpr std::uint32_t kPruneBatchSize = 50;
 class PumpRole final : public NodeRole {
  public:
   PumpRole(const RoleContext& context, station::Database database, bool is_replaced,
-           FarmRecords records, SiteListWatcher site_list, SteadyTime started_at)
+           FarmRecords records, SiteListWatcher site_list, SteadyTime started_at,
+           std::optional<std::size_t> max_open_count)
       : directory_(context.directory),
         site_list_(std::move(site_list)),
         store_(std::move(database), wall_clock_),
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
               context.observer),
-        commands_(node_, store_, wall_clock_, started_at),
+        commands_(node_, store_, wall_clock_, started_at, max_open_count),
         restore_(directory_, store_, node_, commands_, is_replaced, std::move(records)) {}
 
   Node& get_node() override { return node_; }
@@ -180,7 +181,8 @@ class PumpRole final : public NodeRole {
 }  // namespace
 
 Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context,
-                                                   const std::filesystem::path& site_list_path) {
+                                                   const std::filesystem::path& site_list_path,
+                                                   std::optional<std::size_t> max_open_count) {
   const SteadyTime started_at = find_daemon_start_time();
   const bool is_replaced = detect_database_replacement(context.directory);
   FIELDMESH_TRY_ASSIGN(station::Database database,
@@ -189,7 +191,7 @@ Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context,
   SiteListWatcher site_list(site_list_path, context.identity.root_key);
   return std::make_unique<PumpRole>(context, std::move(database), is_replaced,
                                     load_farm_records(site_list_path, context.identity.root_key),
-                                    std::move(site_list), started_at);
+                                    std::move(site_list), started_at, max_open_count);
 }
 
 }  // namespace fieldmesh::daemon

@@ -48,7 +48,7 @@ function createUnreachableError(response) {
  * @param {string} path
  * @param {RequestInit} options
  */
-async function fetchJson(path, options = {}, timeoutMs = READ_TIMEOUT_MS) {
+export async function fetchJson(path, options = {}, timeoutMs = READ_TIMEOUT_MS) {
   const cancellation = new AbortController();
   const abortRequest = () => cancellation.abort();
   if (options.signal) options.signal.addEventListener("abort", abortRequest);

@@ -12,6 +12,7 @@ import { renderItems, setText, setTextById } from "./dom.js";
 import { formatCount, formatError, formatTime } from "./format.js";
 import { LockoutPanel } from "./lockout_panel.js";
 import { initializeOrderDialog } from "./order_dialog.js";
+import { ProgramDialog } from "./program_dialog.js";
 import { initializeRecoveryDialog, showRecoveryDialog } from "./recovery_dialog.js";
 import { initializeToken } from "./token.js";
 import { recordStationTime } from "./valve_commands.js";
@@ -22,6 +23,7 @@ const POLL_INTERVAL_MS = 1500;
 const map = new ControllerMap(selectController);
 const list = new ControllerList(selectController, (matches) => map.highlightControllers(matches));
 const blockDialog = new BlockDialog(pollStation);
+const programDialog = new ProgramDialog();
 const detailPanel = new DetailPanel(() => list.focusSelectedRow());
 const lockoutPanel = new LockoutPanel(selectController);
 const controllerPanels = [map, list, detailPanel, new CoveragePanel(), new DiagnosticsPanel()];
@@ -61,7 +63,7 @@ function renderTable(table) {
   setTextById("pump-name", name);
   setTextById("pump-summary", `Pump ${pump.id} · ${formatCount(controllers.length, "controller")}` +
     ` · updated ${formatTime(time_us)}`);
-  for (const panel of [...controllerPanels, blockDialog]) panel.setTable(table);
+  for (const panel of [...controllerPanels, blockDialog, programDialog]) panel.setTable(table);
   const { selectedId } = loadViewState();
   if (isFirstTable && selectedId) showController(selectedId);
 }

@@ -213,3 +213,40 @@ export interface ViewState {
   sortDirection: number;
   pageIndex: number;
 }
+
+export interface ProgramStep {
+  block: string;
+  duration_s: number;
+}
+
+export interface ProgramDefinition {
+  name: string;
+  start: string;
+  days: string[];
+  time_zone: string;
+  steps: ProgramStep[];
+  max_open: number | null;
+}
+
+export interface Program extends ProgramDefinition {
+  paused: boolean;
+  next_start_local: string | null;
+}
+
+export interface RunBatch {
+  block: string;
+  error: string | null;
+  start_us: number;
+  end_us: number;
+  start_local: string;
+  valves: { controller: number; site: string; result: string }[];
+}
+
+export interface ProgramRun {
+  program: string;
+  state: "running" | "stopping" | "stopped" | "complete" | "incomplete";
+  start_local: string;
+  end_local: string;
+  counts: Record<string, number>;
+  batches: RunBatch[];
+}

@@ -91,6 +91,8 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
     tasks.push_back(std::async(std::launch::async, run_mqtt_bridge, std::ref(station), broker,
                                std::cref(mqtt_token), position, stop_source.get_token()));
   }
+  tasks.push_back(
+      std::async(std::launch::async, run_programs, std::ref(station), stop_source.get_token()));
   if (options.retained_day_count) {
     tasks.push_back(std::async(std::launch::async, run_retention, std::ref(station),
                                std::chrono::days(*options.retained_day_count),

@@ -7,6 +7,7 @@
 namespace fieldmesh::station {
 
 void add_serve_command(CLI::App& parent);
+void add_program_command(CLI::App& parent);
 void add_export_command(CLI::App& parent);
 void add_coverage_command(CLI::App& parent);
 void add_backup_command(CLI::App& parent);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "station/service/mqtt_session.h"
+#include "station/service/program_scheduler.h"
 #include "station/service/pruning.h"
 
 namespace fieldmesh::station {
@@ -16,10 +17,11 @@ using std::chrono::seconds;
 constexpr seconds kMinReconnectDelay{1};
 constexpr seconds kMaxReconnectDelay{8};
 constexpr seconds kRetentionInterval{60};
+constexpr std::chrono::milliseconds kProgramInterval{500};
 /// Bounds the rate of fsync calls.
 constexpr seconds kSaveInterval{1};
 
-void sleep_unless_stopped(seconds duration, const std::stop_token& stop_token) {
+void sleep_unless_stopped(std::chrono::milliseconds duration, const std::stop_token& stop_token) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
@@ -109,6 +111,14 @@ void run_mqtt_bridge(StationContext& station, const BrokerOptions& broker, const
     if (std::chrono::steady_clock::now() - start_time > delay) delay = kMinReconnectDelay;
     sleep_unless_stopped(delay, stop_token);
     delay = std::min(2 * delay, kMaxReconnectDelay);
+  }
+}
+
+void run_programs(StationContext& station, const std::stop_token& stop_token) {
+  ProgramScheduler scheduler(station.directory, station.sites);
+  while (!stop_token.stop_requested()) {
+    station.program_alarms.set_value(scheduler.advance_programs());
+    sleep_unless_stopped(kProgramInterval, stop_token);
   }
 }
 

@@ -23,4 +23,7 @@ void run_mqtt_bridge(StationContext& station, const BrokerOptions& broker, const
 void run_retention(StationContext& station, std::chrono::days max_age,
                    const std::stop_token& stop_token);
 
+/// Runs the irrigation programs until `stop_token` is set.
+void run_programs(StationContext& station, const std::stop_token& stop_token);
+
 }  // namespace fieldmesh::station

@@ -1,7 +1,10 @@
 #include "station/service/backup.h"
 
+#include <spdlog/spdlog.h>
+
 #include "host/file.h"
 #include "station/service/node_files_copy.h"
+#include "station/service/program_store.h"
 #include "station/service/service_error.h"
 #include "station/service/service_state.h"
 
@@ -20,6 +23,15 @@ void copy_files(const PumpDirectory& source, const PumpDirectory& target,
     PublishPosition position;  // An unreadable one only repeats readings.
     try_store_access([&] { position = read_publish_position(source); });
     ServiceState(target).save_publish_position(position);
+  }
+  // Damaged programs must not prevent a backup of the readings.
+  if (fs::exists(source.get_program_path())) {
+    try {
+      ProgramStore(source).copy_to(target);
+    } catch (const CorruptDatabaseError& error) {
+      spdlog::warn("the copy has no programs: {}", error.what());
+      fs::remove(target.get_program_path());
+    }
   }
   copy_station_database(source.get_database_path(), target.get_database_path(), report_progress);
   copy_node_files(source, target);

@@ -131,7 +131,8 @@ Health collect_health(StationContext& station) {
   Health health{.time = get_system_time(),
                 .sites = station.sites.get_snapshot(),
                 .bridge = station.bridge_status.get_value(),
-                .retention_error = station.retention_error.get_value()};
+                .retention_error = station.retention_error.get_value(),
+                .programs = station.program_alarms.get_value()};
   for (const auto collect_part : {inspect_database, query_node}) {
     try {
       collect_part(station, health);
@@ -175,6 +176,8 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
       {"outbox_filling", "warning", check_outboxes(controllers, health.time, sites), has_table},
       {"irrigation_interrupted", "warning", check_interruptions(health.interrupted_ids, sites),
        has_database},
+      {"program_failed", "critical", health.programs.failure},
+      {"program_incomplete", "warning", health.programs.incomplete_run},
       {"clock_wrong", "warning", check_clocks(health), has_database},
       {"disk_low", "warning", check_available_space(health), has_database},
       {"database_reader_stalled", "warning", check_write_ahead_log(health), has_database},

@@ -27,6 +27,7 @@ struct Health {
   std::optional<BridgeStatus> bridge;
   std::optional<std::string> retention_error;
   std::optional<std::string> clock_fault;
+  ProgramAlarms programs;
   /// From the previous collect_health().
   AlarmMessages last_alarms;
 };

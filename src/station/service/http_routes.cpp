@@ -10,6 +10,7 @@
 #include "station/service/coverage_json.h"
 #include "station/service/csv_export.h"
 #include "station/service/metrics.h"
+#include "station/service/program_requests.h"
 #include "station/service/receive_time.h"
 
 namespace fieldmesh::station {
@@ -182,6 +183,46 @@ HttpResponse serve_gaps(StationContext& station, const HttpRequest& /*request*/)
       query_gaps(station.directory.open_database(), *station.sites.get_snapshot().index));
 }
 
+ProgramRequests make_program_requests(StationContext& station) {
+  return {station.directory, station.sites.get_snapshot().index};
+}
+
+std::optional<std::string> get_name_parameter(const HttpRequest& request) {
+  check_parameters(request, {"name"});
+  if (request.parameters.empty()) return std::nullopt;
+  return request.parameters.begin()->second;
+}
+
+HttpResponse serve_programs(StationContext& station, const HttpRequest& /*request*/) {
+  return make_json_response(make_program_requests(station).list_programs());
+}
+
+HttpResponse serve_program_preview(StationContext& station, const HttpRequest& request) {
+  const auto name = get_name_parameter(request);
+  if (!name) throw ServiceError(kBadRequest, "name is required");
+  return make_json_response(make_program_requests(station).preview_program(*name));
+}
+
+HttpResponse serve_program_runs(StationContext& station, const HttpRequest& request) {
+  return make_json_response(make_program_requests(station).list_runs(get_name_parameter(request)));
+}
+
+HttpResponse serve_open_valves(StationContext& station, const HttpRequest& /*request*/) {
+  return make_json_response(PumpClient(station.directory).call_method({{"method", "open_valves"}}));
+}
+
+Json post_program(StationContext& station, const HttpRequest& request) {
+  return make_program_requests(station).set_program(parse_program(request.body));
+}
+
+template <ProgramChange kChange>
+Json post_program_change(StationContext& station, const HttpRequest& request) {
+  client::Request body(request.body);
+  const auto name = body.take_required<std::string>("name");
+  body.reject_unknown_fields();
+  return make_program_requests(station).change_program(name, kChange);
+}
+
 HttpResponse serve_csv(const ConcurrencyLimit& limit, StationContext& station,
                        const HttpRequest& request) {
   if (request.parameters.contains("limit"))
@@ -304,6 +345,17 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
   add_query("/api/v1/coverage", HttpLane::kDatabase, serve_coverage);
   add_query("/api/v1/recovery", HttpLane::kNode, serve_without_parameters<serve_recovery>);
   add_query("/api/v1/gaps", HttpLane::kDatabase, serve_without_parameters<serve_gaps>);
+  add_query("/api/v1/open-valves", HttpLane::kNode, serve_without_parameters<serve_open_valves>);
+  add_query("/api/v1/programs", HttpLane::kDatabase, serve_without_parameters<serve_programs>);
+  add_query("/api/v1/programs/preview", HttpLane::kNode, serve_program_preview);
+  add_query("/api/v1/programs/runs", HttpLane::kDatabase, serve_program_runs);
+  add_mutation("/api/v1/programs", HttpLane::kNode, post_program);
+  add_mutation("/api/v1/programs/pause", HttpLane::kDatabase,
+               post_program_change<ProgramChange::kPause>);
+  add_mutation("/api/v1/programs/resume", HttpLane::kDatabase,
+               post_program_change<ProgramChange::kResume>);
+  add_mutation("/api/v1/programs/delete", HttpLane::kDatabase,
+               post_program_change<ProgramChange::kDelete>);
   add_command("/api/v1/valves", MessageKind::kValve, /*is_group=*/true);
   add_command("/api/v1/controllers/*/valve", MessageKind::kValve);
   add_command("/api/v1/controllers/*/messages", MessageKind::kApplication);

@@ -17,6 +17,8 @@ class PumpDirectory {
   Path get_manifest_path() const { return root_ / "node.json"; }
   Path get_database_path() const { return root_ / "station.db"; }
   Path get_service_state_path() const { return root_ / "service.db"; }
+  Path get_program_path() const { return root_ / "programs.db"; }
+  Path get_scheduler_lock_path() const { return root_ / "programs.lock"; }
   Path get_http_token_path() const { return root_ / "http.token"; }
   Path get_mqtt_token_path() const { return root_ / "mqtt.token"; }
   Path get_site_list_path() const { return root_ / "sites.json"; }

@@ -8,6 +8,7 @@
 #include "host/file.h"
 #include "station/service/backup.h"
 #include "station/service/node_files_copy.h"
+#include "station/service/program_store.h"
 #include "station/service/service_error.h"
 
 namespace fieldmesh::station {
@@ -17,9 +18,10 @@ namespace fs = std::filesystem;
 
 /// The names of the files that the daemon, the station and a backup write begin with these.
 constexpr std::array kStoreFilePrefixes{
-    "anchor",           "flash.bin",       "http.token",          "mqtt.token", "node.json",
-    "node.sock",        "service.db",      "sites.backup",        "station.db", "station.mark",
-    "station.replaced", "station.reserve", "station.unconfirmed", "uptime.json"};
+    "anchor",           "flash.bin",       "http.token",          "mqtt.token",  "node.json",
+    "node.sock",        "service.db",      "sites.backup",        "station.db",  "station.mark",
+    "station.replaced", "station.reserve", "station.unconfirmed", "uptime.json", "programs.db",
+    "programs.lock"};
 
 bool is_store_file(const fs::path& path) {
   return std::ranges::any_of(kStoreFilePrefixes, [name = path.filename().string()](auto prefix) {
@@ -109,6 +111,17 @@ void copy_operator_files(const fs::path& from, const fs::path& staging_path) {
   }
 }
 
+/// A program may have been paused or changed since the backup, whose copy stays only if the current
+/// file is unreadable.
+void copy_current_programs(const PumpDirectory& target, const PumpDirectory& staging) {
+  if (!fs::exists(target.get_program_path())) return;
+  const PumpDirectory copy(staging.get_root() / "programs.new");
+  fs::create_directory(copy.get_root());
+  if (try_store_access([&] { ProgramStore(target).copy_to(copy); }))
+    fs::rename(copy.get_program_path(), staging.get_program_path());
+  fs::remove_all(copy.get_root());
+}
+
 void rename_directory(const fs::path& from, const fs::path& to, unsigned flags) {
   if (::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), flags) != 0) {
     throw ServiceError(kInternalError, "cannot rename {} to {}: {}", from.native(), to.native(),
@@ -148,6 +161,7 @@ RestoreResult restore_directory(const PumpDirectory& source, const fs::path& tar
         staging.open_readings().query_integer<std::size_t>("SELECT count(*) FROM inbox");
     if (has_target) {
       copy_newer_orders(target, staging);
+      copy_current_programs(target, staging);
       copy_operator_files(root, staging.get_root());
       copy_ownership(root, staging.get_root());
     }

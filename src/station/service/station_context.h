@@ -31,6 +31,12 @@ struct BridgeStatus {
   std::optional<std::string> error = "not connected yet";
 };
 
+/// Each message is empty unless its alarm is active.
+struct ProgramAlarms {
+  std::optional<std::string> incomplete_run;
+  std::optional<std::string> failure;
+};
+
 /// The messages of the active alarms, by code.
 using AlarmMessages = std::map<std::string, std::string>;
 
@@ -47,6 +53,7 @@ struct StationContext {
   /// Empty without a broker.
   Synchronized<std::optional<BridgeStatus>> bridge_status;
   Synchronized<std::optional<std::string>> retention_error;
+  Synchronized<ProgramAlarms> program_alarms;
   Synchronized<AlarmMessages> last_alarms;
 };
 
