@@ -44,6 +44,11 @@ class Environment {
                           kMaxSampleInterval)
                : Duration{};
   }
+  /// How often a radio visits kAlternateControlChannel without interference.
+  Duration get_visit_interval() const {
+    return is_low_power() ? kMaxVisitInterval - kMaxVisitInterval % get_sample_interval()
+                          : kMaxVisitInterval;
+  }
   /// The time that one frame needs to cross a contended link to a listening neighbour.
   Duration get_contention_time() const {
     return (4 + contender_count_ / 2) * settings.profile.get_airtime(kMaxAirFrameBytes);

@@ -154,11 +154,11 @@ bool Channel::lock_receiver(const Signal& signal, const PowerLink& link) {
   if (now < state.listen_from) {
     if (signal.end_time - energy_time_ >= state.listen_from && link.power >= busy_power_) {
       receivers_[link.receiver].extend_sample(signal.end_time);
-      if (signal.channel == kControlChannel) carrier_receivers_.push_back(link.receiver);
+      if (is_control_channel(signal.channel)) carrier_receivers_.push_back(link.receiver);
     }
     return false;
   }
-  if (signal.channel == kControlChannel && signal.frame.bytes.size() > kWakeFrameBytes) {
+  if (is_control_channel(signal.channel) && signal.frame.bytes.size() > kWakeFrameBytes) {
     carrier_receivers_.push_back(link.receiver);
   }
   state.locked_until = signal.end_time;

@@ -66,6 +66,7 @@ void Coprocessor::handle_signal_end(const Signal& signal, const PowerLink& link)
   Receiver& receiver = transceiver_.get_receiver();
   // Another node's frame may have delayed a strobe for this one.
   receiver.extend_sample(signal.end_time);
+  if (signal.network_tag != receiver.get_settings().network_tag) return;
   if (mac_->is_redundant(signal.frame) || !transceiver_.decode_signal(signal, link)) return;
   const auto snr_db =
       static_cast<std::int8_t>(std::lround(std::min<float>(to_snr_db(link.power), INT8_MAX)));

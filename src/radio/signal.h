@@ -19,6 +19,8 @@ struct Signal {
   NodeIndex sender = 0;
   std::uint8_t channel = 0;
   std::uint8_t attenuation_db = 0;
+  /// The initial value of its checksum.
+  std::uint16_t network_tag = 0;
 };
 
 /// Sees a signal one turnaround before its start. It must not call the medium.

@@ -21,15 +21,20 @@ constexpr unsigned kMaxAwakeFailureCount = 3;
 
 }  // namespace
 
+std::uint16_t get_network_tag(const RootPublicKey& root_key) { return Reader(root_key).read_u16(); }
+
 DutyCycle::DutyCycle(Environment& environment, Radio& radio, const TransmitScheduler& scheduler)
     : environment_(environment),
       radio_(radio),
       scheduler_(scheduler),
-      listen_settings_{.address = environment.own_id} {
+      listen_settings_{.address = environment.own_id,
+                       .network_tag = get_network_tag(environment.identity.root_key),
+                       .visit_interval = environment.get_visit_interval()} {
+  listen_settings_.samples.anchor = Instant{environment.draw_delay({}, kMaxVisitInterval)};
   if (environment.is_low_power() && !environment.identity.is_pump()) {
     const Duration interval = environment.get_sample_interval();
     listen_settings_.continuous_until = environment.get_time() + kBootAwakeTime;
-    listen_settings_.samples = {Instant{environment.draw_delay({}, interval)}, interval};
+    listen_settings_.samples.interval = interval;
     listen_settings_.sample_window = environment.settings.profile.get_sample_window();
     listen_settings_.sample_extension = environment.settings.profile.get_max_strobe_period();
     listen_settings_.base_interval = interval;

@@ -13,6 +13,9 @@ enum class BroadcastMode : std::uint8_t {
   kCongested,   // As kAllInPhase, with a strobe even if receivers are always on.
 };
 
+/// See ListenSettings::network_tag.
+std::uint16_t get_network_tag(const RootPublicKey& root_key);
+
 class DutyCycle {
  public:
   DutyCycle(Environment& environment, Radio& radio, const TransmitScheduler& scheduler);

@@ -6,8 +6,6 @@ namespace fieldmesh {
 
 namespace {
 
-/// A pump's radio limits its throughput, so the relays around it keep off the first data channels.
-constexpr std::uint8_t kPumpChannelCount = 3;
 constexpr std::uint16_t kBroadcastBackoffSlotCount = 32;
 constexpr std::uint8_t kBroadcastAttemptCount = 4;
 /// Fewer failures in a key exchange usually mean that the neighbour was busy.
@@ -35,8 +33,8 @@ void raise_attempt_count(TransmitRequest& request) {
 TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
                                            std::span<const FrameBuffer> frames) {
   TransmitRequest request{.destination = neighbor.id,
-                          .frames = Burst(frames),
-                          .channel = choose_data_channel(neighbor)};
+                          .frames = Burst(frames)};
+  channels_.choose_data_channels(neighbor, request);
   scheduler_.set_contention(neighbor, classify_frame(neighbor, FrameType{frames[0][0]}), request);
   return request;
 }
@@ -49,14 +47,14 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames, Fl
       classify_frame(neighbor, FrameType{frames[0][0]}) == TrafficClass::kKey) {
     extend_strobe(request);
   }
-  start_transmit(request);
+  start_unicast(neighbor, request);
 }
 
 void Transmitter::send_probe(const Neighbor& neighbor, const Burst& frames) {
   TransmitRequest request =
       build_unicast_request(neighbor, frames, kControlFlow, Direction::kNotDownward);
   if (neighbor.quality.is_weak()) extend_strobe(request);
-  start_transmit(request);
+  start_unicast(neighbor, request);
 }
 
 void Transmitter::extend_strobe(TransmitRequest& request) const {
@@ -84,7 +82,7 @@ void Transmitter::send_handshake(const Neighbor& neighbor, const Burst& frames,
   duty_cycle_.aim_handshake(neighbor, sampled_at, request);
   raise_attempt_count(request);
   if (length == StrobeLength::kLong) extend_strobe(request);
-  start_transmit(request);
+  start_unicast(neighbor, request);
 }
 
 void Transmitter::send_unicast(const Neighbor& neighbor, const FrameBuffer& frame) {
@@ -102,7 +100,8 @@ void Transmitter::send_broadcast(const Burst& frames, BroadcastMode mode) {
                           .backoff_slot_count = kBroadcastBackoffSlotCount,
                           .max_attempt_count = kBroadcastAttemptCount};
   duty_cycle_.aim_broadcast(mode, request);
-  if (request.strobe_duration > Duration{}) request.channel = draw_data_channel();
+  channels_.draw_data_channels(request);
+  if (request.strobe_duration == Duration{}) request.channel = kControlChannel;
   start_transmit(request);
 }
 
@@ -120,15 +119,9 @@ void Transmitter::withdraw_keyed_frames() {
     cancel_transmit();
 }
 
-std::uint8_t Transmitter::choose_data_channel(const Neighbor& neighbor) {
-  if (!neighbor.is_pump && !environment_.identity.is_pump()) return draw_data_channel();
-  const NodeId pump_id = neighbor.is_pump ? neighbor.id : environment_.own_id;
-  return static_cast<std::uint8_t>(1 + to_underlying(pump_id) % kPumpChannelCount);
-}
-
-std::uint8_t Transmitter::draw_data_channel() {
-  return static_cast<std::uint8_t>(1 + kPumpChannelCount +
-                                   environment_.draw_index(kChannelCount - 1 - kPumpChannelCount));
+void Transmitter::start_unicast(const Neighbor& neighbor, TransmitRequest& request) {
+  channels_.choose_control_channel(neighbor, request);
+  start_transmit(request);
 }
 
 void Transmitter::start_transmit(TransmitRequest& request) {
@@ -148,6 +141,7 @@ void Transmitter::cancel_transmit() {
 Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   Neighbor* neighbor = neighbors_.find_neighbor(destination_);
   scheduler_.record_result(result);
+  channels_.record_result(neighbor, result);
   if (neighbor == nullptr) return nullptr;
   if (result.status != TransmitStatus::kSent)
     neighbor->session.send_counter = align_counter(neighbor->session.send_counter);

@@ -1,7 +1,8 @@
-// Builds the request of each transmission. Only short strobes contend on the control channel;
-// frames travel on one of the 15 others.
+// Builds the request of each transmission. Only short strobes contend on the control channels;
+// frames travel on one of the 14 others.
 #pragma once
 
+#include "core/link/channel_selector.h"
 #include "core/link/duty_cycle.h"
 
 namespace fieldmesh {
@@ -27,6 +28,7 @@ class Transmitter {
         neighbors_(neighbors) {}
 
   bool is_idle() const { return scheduler_.is_idle(); }
+  InterferenceLevel get_interference_level() const { return channels_.get_interference_level(); }
   /// That of the last request.
   FrameType get_frame_type() const { return frame_type_; }
   void send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow = kControlFlow,
@@ -53,8 +55,7 @@ class Transmitter {
   TransmitRequest build_unicast_request(const Neighbor& neighbor, const Burst& frames, Flow flow,
                                         Direction direction);
   void extend_strobe(TransmitRequest& request) const;
-  std::uint8_t choose_data_channel(const Neighbor& neighbor);
-  std::uint8_t draw_data_channel();
+  void start_unicast(const Neighbor& neighbor, TransmitRequest& request);
   void start_transmit(TransmitRequest& request);
 
   Environment& environment_;
@@ -62,6 +63,7 @@ class Transmitter {
   TransmitScheduler& scheduler_;
   DutyCycle& duty_cycle_;
   NeighborTable& neighbors_;
+  ChannelSelector channels_{environment_, scheduler_};
   NodeId destination_{};  // Of the outstanding request.
   Flow flow_{};
   FrameType frame_type_{};

@@ -10,6 +10,7 @@ constexpr unsigned kFrameCountShift = 13;
 constexpr unsigned kChannelShift = 9;
 constexpr unsigned kFlowShift = 4;
 constexpr unsigned kShortGapFlag = 0x80;
+constexpr unsigned kJammedFlag = 0x40;
 static_assert(kMaxBurstFrameCount == 4 && kMaxUnicastFrameCount == 8 && kChannelCount == 16 &&
               kFlowCount == 32);
 
@@ -38,6 +39,7 @@ FrameKind read_fields(AirFrame& frame) {
           static_cast<std::uint8_t>(fields / kChannelCount % kMaxBurstFrameCount + 1);
       frame.data_channel = fields % kChannelCount;
       frame.has_short_gap = fields >= kShortGapFlag;
+      frame.is_sender_jammed = (fields & kJammedFlag) != 0;
       frame.countdown = Duration{reader.read_u24()};
       return reader.is_complete() ? FrameKind::kBroadcastStrobe : FrameKind::kBroadcast;
     }
@@ -81,9 +83,9 @@ ShortFrame encode_phase_ack(Duration countdown, LoadReport load, std::uint16_t t
 }
 
 ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count,
-                         std::uint8_t nonce) {
+                         std::uint8_t nonce, std::optional<std::uint8_t> data_channel) {
   const auto fields = static_cast<std::uint16_t>(
-      (frame_count - 1) << kFrameCountShift | unsigned{request.channel} << kChannelShift |
+      (frame_count - 1) << kFrameCountShift | unsigned{data_channel.value_or(request.channel)} << kChannelShift |
       unsigned{to_underlying(request.flow)} % kFlowCount << kFlowShift |
       nonce % (1U << kFlowShift));
   ShortFrame frame;
@@ -95,12 +97,12 @@ ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count
 }
 
 ShortFrame encode_broadcast_strobe(std::uint8_t data_channel, Duration countdown,
-                                   std::size_t frame_count, bool has_short_gap) {
+                                   std::size_t frame_count, bool has_short_gap, bool is_sender_jammed) {
   ShortFrame frame;
   Writer(frame)
       .write_u8(to_underlying(FrameType::kBroadcastStrobe))
       .write_u8(static_cast<std::uint8_t>((frame_count - 1) * kChannelCount + data_channel +
-                                          (has_short_gap ? kShortGapFlag : 0)))
+                                          (has_short_gap ? kShortGapFlag : 0) + (is_sender_jammed ? kJammedFlag : 0)))
       .write_u24(static_cast<std::uint32_t>(countdown.count()));
   return frame;
 }

@@ -21,6 +21,7 @@ struct AirFrame {
   std::uint8_t data_channel = 0;  // kStrobe and kBroadcastStrobe.
   std::uint8_t frame_count = 0;   // kStrobe and kBroadcastStrobe.
   bool has_short_gap = false;     // kBroadcastStrobe.
+  bool is_sender_jammed = false;  // kBroadcastStrobe.
   Flow flow = kControlFlow;       // kStrobe.
 
   FrameType get_type() const { return FrameType{bytes[0]}; }
@@ -36,8 +37,9 @@ ShortFrame encode_answer(FrameType type, std::uint16_t token);
 ShortFrame encode_phase_ack(Duration countdown, LoadReport load, std::uint16_t token);
 /// `nonce` makes the token differ between senders to one destination.
 ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count,
-                         std::uint8_t nonce);
+                         std::uint8_t nonce, std::optional<std::uint8_t> data_channel = {});
 ShortFrame encode_broadcast_strobe(std::uint8_t data_channel, Duration countdown,
-                                   std::size_t frame_count = 1, bool has_short_gap = false);
+                                   std::size_t frame_count = 1, bool has_short_gap = false,
+ bool is_sender_jammed = false);
 
 }  // namespace fieldmesh::mac

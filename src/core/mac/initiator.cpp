@@ -3,12 +3,21 @@
 #include <utility>
 
 namespace fieldmesh::mac {
+namespace {
+
+/// The radio may not have noticed a jam of that channel, which it rarely visits.
+constexpr unsigned kMaxAlternateBackoffSlotCount = 64;
+/// One short wake frame in this many is on kAlternateWakeChannel.
+constexpr int kAlternateWakePeriod = 4;
+
+}  // namespace
 
 void Initiator::start_request(const TransmitRequest& request) {
   request_ = &request;
   result_ = {};
   is_cancelled_ = has_sampled_channel_ = false;
   attempt_count_ = 0;
+  data_channel_ = request.channel;
   schedule_attempt();
 }
 
@@ -39,6 +48,7 @@ void Initiator::handle_answer(const AirFrame& answer) {
 
   if (phase_ == Phase::kStrobing) {
     result_.answered_at = context_.phy.to_node_time(sent.start_time);
+    if (control_channel_ == kAlternateControlChannel) hopper_.record_alternate_exchange();
     if (answer.get_type() == FrameType::kPhaseAck) {
       result_.receiver = {context_.phy.to_node_time(answer_end) + answer.countdown, answer.load};
     }
@@ -90,13 +100,34 @@ void Initiator::schedule_attempt() {
   const RadioInstant now = context_.phy.get_time();
   phase_ = Phase::kScheduled;
   phase_end_ = now;
-  if (request_->start) {
-    const Instant start = request_->start->get_next(context_.phy.to_node_time(now));
+  choose_channels();
+  if (std::optional<PeriodicSchedule> schedule = request_->start) {
+    if (has_second_channel_) {
+      schedule->anchor -= get_strobe_duration(kAlternateControlChannel);
+    } else if (control_channel_ == kAlternateControlChannel) {
+      schedule->anchor -= context_.profile.get_visit_offset();
+    }
+    const Instant start = schedule->get_next(context_.phy.to_node_time(now));
     phase_end_ = std::max(now, context_.phy.to_radio_time(start));
   }
   if (phase_end_ - kWakeUpLeadTime <= now) return start_backoff();
+  context_.set_attempt_channel(std::nullopt);
   context_.set_held(MacContext::Holder::kInitiator, false);
   set_timer(phase_end_ - kWakeUpLeadTime);
+}
+
+void Initiator::choose_channels() {
+  const bool is_wake = FrameType{request_->frames[0][0]} == FrameType::kWake;
+  has_second_channel_ = is_broadcast() && hopper_.uses_both_channels();
+  if (has_second_channel_ && data_channel_ == kControlChannel)
+    data_channel_ = request_->fallback_channel;
+  if (data_channel_ == kControlChannel && !is_wake) {
+    has_second_channel_ = false;
+    control_channel_ = kControlChannel;
+  } else {
+    control_channel_ = hopper_.choose_channel(
+        request_->prefers_alternate_control ? kAlternateControlChannel : kControlChannel);
+  }
 }
 
 void Initiator::start_backoff() {
@@ -104,6 +135,7 @@ void Initiator::start_backoff() {
   busy_count_ = try_count_ = 0;
   wide_gap_count_ = 0;
   context_.set_held(MacContext::Holder::kInitiator, true);
+  context_.set_attempt_channel(control_channel_);
   const RadioInstant ready_time = context_.phy.get_ready_time();
   set_timer(std::max(phase_end_, ready_time) + draw_backoff());
 }
@@ -123,6 +155,9 @@ void Initiator::access_channel() {
     phase_end_ = context_.phy.get_time() + request_->strobe_duration;
     return set_timer(std::max(context_.phy.get_time(), context_.get_last_transmission().end_time));
   }
+  // A jam may be detected during a long backoff.
+  if (busy_count_ > 0 && data_channel_ != kControlChannel && hopper_.is_avoided(control_channel_))
+    return schedule_attempt();
   sample_channel();
   if (const std::optional<RadioInstant> deferral = find_deferral()) {
     set_timer(draw_repeat_time(*deferral));
@@ -137,11 +172,14 @@ void Initiator::access_channel() {
 }
 
 void Initiator::start_sending() {
-  if (request_->channel == kControlChannel) return send_next_frame();
+  if (data_channel_ == kControlChannel) return send_next_frame();
   const RadioInstant now = context_.phy.get_time();
   // A scheduled broadcast shows its sender's phase, so a busy carrier must not delay its frame.
   const bool has_fixed_end = request_->start && request_->destination == kNoNode;
-  phase_end_ = std::max(now, (has_fixed_end ? phase_end_ : now) + request_->strobe_duration);
+  Duration duration = get_strobe_duration(control_channel_);
+  if (has_second_channel_)
+    duration += get_strobe_duration(get_other_control_channel(control_channel_));
+  phase_end_ = std::max(now, (has_fixed_end ? phase_end_ : now) + duration);
   if (request_->destination != kNoNode) {
     phase_ = Phase::kStrobing;
     send_strobe();
@@ -167,16 +205,25 @@ void Initiator::repeat_strobe() {
 void Initiator::send_strobe() {
   const auto nonce = static_cast<std::uint8_t>(context_.phy.draw_random_bits());
   const std::size_t frame_count = request_->frames.size() - result_.acknowledged_count;
-  context_.send_short_frame(encode_strobe(*request_, frame_count, nonce), kControlChannel);
+  context_.send_short_frame(encode_strobe(*request_, frame_count, nonce, data_channel_), control_channel_);
   set_timer(draw_next_strobe_time());
 }
 
 void Initiator::repeat_broadcast_strobe() {
   const RadioInstant now = context_.phy.get_time();
+  const std::uint8_t other_channel = get_other_control_channel(control_channel_);
   if (now >= phase_end_) {
     send_next_frame();
   } else if (get_countdown() < context_.profile.get_min_countdown()) {
     set_timer(phase_end_);
+  } else if (has_second_channel_ && get_countdown() <= get_strobe_duration(other_channel) + context_.profile.get_max_strobe_period()) {
+    has_second_channel_ = false;
+    control_channel_ = other_channel;
+    context_.set_attempt_channel(control_channel_);
+    set_timer(context_.phy.get_ready_time());
+  } else if (hopper_.is_avoided(control_channel_)) {
+    // The carrier stays busy here, but not at the receivers outside the jam.
+    send_broadcast_strobe();
   } else if (const std::optional<RadioInstant> deferral = find_repeat_deferral()) {
     wide_gap_count_ = kWideGapCount;
     // Unicast strobes go first. The frames on the air extend the receivers' samples meanwhile.
@@ -188,28 +235,35 @@ void Initiator::repeat_broadcast_strobe() {
 
 void Initiator::send_broadcast_strobe() {
   context_.send_short_frame(
-      encode_broadcast_strobe(request_->channel, get_countdown(), request_->frames.size(),
-                              request_->has_short_gaps && wide_gap_count_ == 0),
-      kControlChannel);
+      encode_broadcast_strobe(data_channel_, get_countdown(), request_->frames.size(),
+                              has_short_gaps() && wide_gap_count_ == 0,
+                              hopper_.is_jammed(kControlChannel)),
+      control_channel_);
   set_timer(std::min(draw_next_strobe_time(), phase_end_));
 }
 
 void Initiator::send_wake_frame() {
   const ByteView frame = request_->frames[0];
   const bool is_tone = try_count_++ % 2 == 0;
-  if (is_tone && context_.phy.get_time() > phase_end_) return finish_request(TransmitStatus::kSent);
+  if (is_tone && context_.phy.get_time() > phase_end_) {
+    if (!std::exchange(has_second_channel_, false)) return finish_request(TransmitStatus::kSent);
+    control_channel_ = get_other_control_channel(control_channel_);
+    phase_end_ = context_.phy.get_time() + request_->strobe_duration;
+  }
+  const std::uint8_t wake_channel =
+      try_count_ / 2 % kAlternateWakePeriod == 0 ? kAlternateWakeChannel : kWakeChannel;
   // Random sizes keep the short frames of two senders from colliding repeatedly.
   const std::size_t size = is_tone ? kMaxFrameBytes - context_.draw_below(kMaxFrameBytes / 3)
                                    : kWakeFrameBytes - kChecksumBytes;
   set_timer(context_.send_frame(frame.first(std::min(size, frame.size())),
-                                is_tone ? kControlChannel : kWakeChannel));
+                                is_tone ? control_channel_ : wake_channel));
 }
 
 void Initiator::send_next_frame() {
   const RadioProfile& profile = context_.profile;
   const std::size_t index =
       request_->destination == kNoNode ? result_.transmission_count : result_.acknowledged_count;
-  const RadioInstant end_time = context_.send_frame(request_->frames[index], request_->channel);
+  const RadioInstant end_time = context_.send_frame(request_->frames[index], data_channel_);
   ++try_count_;
   if (result_.transmission_count < UINT8_MAX) ++result_.transmission_count;
   if (request_->destination == kNoNode) {
@@ -223,12 +277,26 @@ void Initiator::send_next_frame() {
 
 void Initiator::retry_frame() {
   // The radio has been listening for the acknowledgement, so this carrier sense costs no time.
-  if (request_->channel != kControlChannel && try_count_ < kMaxTransmissionsPerDwell &&
+  if (data_channel_ != kControlChannel && try_count_ < kMaxTransmissionsPerDwell &&
       !context_.phy.is_carrier_busy()) {
     send_next_frame();
+  } else if (result_.failed_channel == kControlChannel &&
+             request_->fallback_channel != kControlChannel) {
+    start_fallback();
   } else {
     fail_attempt(TransmitStatus::kNoAcknowledgement);
   }
+}
+
+void Initiator::start_fallback() {
+  result_.failed_channel = std::exchange(data_channel_, request_->fallback_channel);
+  // If the link is at fault and not the channel, the next transmissions fail too, and count.
+  result_.transmission_count = static_cast<std::uint8_t>(result_.transmission_count - try_count_ + 1);
+  end_commitment();
+  phase_ = Phase::kStrobing;
+  // A receiver that has queued no frame listens for one more strobe period.
+  phase_end_ = receiver_return_time_ + 2 * context_.profile.get_max_strobe_period();
+  set_timer(receiver_return_time_);
 }
 
 void Initiator::fail_attempt(TransmitStatus status) {
@@ -239,25 +307,42 @@ void Initiator::fail_attempt(TransmitStatus status) {
 
 void Initiator::finish_request(TransmitStatus status) {
   end_commitment();
+  context_.set_attempt_channel(std::nullopt);
   phase_ = Phase::kIdle;
   request_ = nullptr;
   is_suspended_ = false;
   set_timer(kRadioNever);
   context_.set_held(MacContext::Holder::kInitiator, false);
   result_.status = status;
+  result_.used_alternate_control = control_channel_ == kAlternateControlChannel;
+  result_.interference_level = hopper_.get_interference_level();
   context_.listener.queue_result(result_);
 }
 
 void Initiator::end_commitment() {
   if (!is_committed()) return;
-  context_.phy.tune_channel(kControlChannel);
+  context_.phy.tune_channel(context_.get_control_channel());
   if (phase_ == Phase::kAwaitingAck) {
     const RadioInstant now = context_.phy.get_time();
     context_.phy.keep_awake(now + context_.settings.linger);
-    if (request_->channel != kControlChannel) {
+    if (data_channel_ != kControlChannel) {
       receiver_return_time_ = now + context_.profile.turnaround + 2 * kGuardTime;
     }
   }
+}
+
+bool Initiator::has_short_gaps() const {
+  return request_->has_short_gaps || control_channel_ == kAlternateControlChannel;
+}
+
+Duration Initiator::get_strobe_duration(std::uint8_t control_channel) const {
+  // Near interference, a receiver that is on continuously may only visit the channel.
+  const bool must_meet_visit =
+      control_channel == kAlternateControlChannel ||
+      (!is_broadcast() && hopper_.get_interference_level() != InterferenceLevel::kNone);
+  return must_meet_visit
+             ? std::max(request_->strobe_duration, context_.profile.get_visit_strobe_duration())
+             : request_->strobe_duration;
 }
 
 /// Returns the time until which the radio must not sense the carrier, if that is after now.
@@ -301,7 +386,7 @@ RadioInstant Initiator::draw_next_strobe_time() {
   if (is_contended) --wide_gap_count_;
   // An attempt must not end before the answer to its last strobe.
   const bool is_last = now + profile.get_max_strobe_period() + profile.turnaround >= phase_end_;
-  if (!request_->has_short_gaps || is_contended || is_last)
+  if (!has_short_gaps() || is_contended || is_last)
     return std::max(draw_repeat_time(now + profile.get_strobe_period()),
                     now + profile.get_strobe_period() + kGuardTime);
   // An answer has started by then, and makes the carrier busy.
@@ -319,10 +404,10 @@ Duration Initiator::draw_backoff() const {
   // A scheduled attempt has to meet a sample, so only the others back off exponentially.
   const unsigned exponent = request_->start ? 0 : busy_count_;
   const unsigned slot_count = request_->backoff_slot_count;
-  return draw_slots(0,
-                    std::clamp(slot_count << exponent, 1U,
-                               std::max<unsigned>(slot_count, request_->max_backoff_slot_count)) -
-                        1);
+  unsigned max_count = request_->max_backoff_slot_count;
+  if (control_channel_ != kControlChannel && !hopper_.is_avoided(kControlChannel))
+    max_count = std::min(max_count, kMaxAlternateBackoffSlotCount);
+  return draw_slots(0, std::clamp(slot_count << exponent, 1U, std::max(slot_count, max_count)) - 1);
 }
 
 /// Returns a whole number of backoff slots, uniform in [min_count, max_count].

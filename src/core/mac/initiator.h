@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/mac/mac_context.h"
+#include "core/mac/channel_hopper.h"
 #include "core/mac/responder.h"
 
 namespace fieldmesh::mac {
@@ -12,8 +12,8 @@ inline constexpr int kMaxBusyCount = 16;
 /// to the responder whenever it is not committed.
 class Initiator {
  public:
-  Initiator(MacContext& context, const Responder& responder)
-      : context_(context), responder_(responder) {}
+  Initiator(MacContext& context, const Responder& responder, ChannelHopper& hopper)
+      : context_(context), responder_(responder), hopper_(hopper) {}
 
   bool has_request() const { return phase_ != Phase::kIdle; }
   /// While it is committed, the radio neither answers strobes nor leaves for a scheduled reception.
@@ -48,6 +48,7 @@ class Initiator {
   };
 
   void schedule_attempt();
+  void choose_channels();
   void start_backoff();
   /// Sets TransmitResult::was_channel_busy, once per request.
   void sample_channel();
@@ -60,10 +61,15 @@ class Initiator {
   void send_wake_frame();
   void send_next_frame();
   void retry_frame();
+  void start_fallback();
   void fail_attempt(TransmitStatus status);
   void finish_request(TransmitStatus status);
   void end_commitment();
 
+  bool is_broadcast() const { return request_->destination == kNoNode; }
+  bool has_short_gaps() const;
+  /// Returns the duration of the attempt's strobes on `control_channel`.
+  Duration get_strobe_duration(std::uint8_t control_channel) const;
   std::optional<RadioInstant> find_deferral() const;
   std::optional<RadioInstant> find_repeat_deferral() const;
   Duration get_countdown() const;
@@ -75,7 +81,12 @@ class Initiator {
 
   MacContext& context_;
   const Responder& responder_;
+  ChannelHopper& hopper_;
   Phase phase_ = Phase::kIdle;
+  std::uint8_t control_channel_ = kControlChannel;
+  std::uint8_t data_channel_ = kControlChannel;
+  /// The broadcast's strobes will continue on the other control channel.
+  bool has_second_channel_ = false;
   bool is_cancelled_ = false;
   bool is_suspended_ = false;
   bool has_sampled_channel_ = false;

@@ -5,6 +5,7 @@ namespace fieldmesh::mac {
 void Mac::configure_listening(const ListenSettings& settings) {
   context_.settings = settings;
   context_.phy.configure_listening(settings);
+  hopper_.schedule_visit();
 }
 
 void Mac::handle_timer(PhyTimer timer) {
@@ -22,7 +23,18 @@ void Mac::handle_timer(PhyTimer timer) {
     case PhyTimer::kToneCheck:
       tone_detector_.handle_timer(!initiator_.is_committed());
       break;
+    case PhyTimer::kVisit:
+      handle_visit_timer();
+      break;
   }
+}
+
+void Mac::handle_visit_timer() {
+  if (!responder_.is_dwelling() && !initiator_.is_committed() &&
+      (hopper_.is_visiting() || context_.has_attempt() || context_.is_listening_continuously())) {
+    tone_detector_.poll_carrier();
+  }
+  hopper_.handle_timer(responder_.is_dwelling() || tone_detector_.is_checking());
 }
 
 void Mac::dispatch_frame(const Reception& reception, bool is_addressed) {
@@ -38,11 +50,14 @@ void Mac::dispatch_frame(const Reception& reception, bool is_addressed) {
       initiator_.handle_answer(reception.frame);
       break;
     case FrameKind::kStrobe:
-      if (can_answer) responder_.handle_strobe(reception);
+      if (!can_answer) break;
+      responder_.handle_strobe(reception);
+      if (reception.channel == kAlternateControlChannel) hopper_.record_alternate_exchange();
       break;
     case FrameKind::kBroadcastStrobe:
       responder_.handle_broadcast_strobe(reception.frame);
       if (reception.frame.has_short_gap) initiator_.handle_broadcast_strobe();
+      if (reception.frame.is_sender_jammed) hopper_.record_jammed_neighbor();
       break;
   }
 }

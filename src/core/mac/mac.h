@@ -28,7 +28,7 @@ class Mac {
   // ---- For the PHY ----
 
   void handle_timer(PhyTimer timer);
-  /// On the control channel, the radio has started to listen during a signal of 8 dB or more, or
+  /// On a control channel, the radio has started to listen during a signal of 8 dB or more, or
   /// has locked on to a frame that is longer than a wake frame.
   void handle_carrier() { tone_detector_.handle_carrier(); }
   void handle_frame(const Reception& reception) {
@@ -44,10 +44,13 @@ class Mac {
   }
 
  private:
+  void handle_visit_timer();
+
   MacContext context_;
   Responder responder_{context_};
-  Initiator initiator_{context_, responder_};
-  ToneDetector tone_detector_{context_, responder_};
+  ChannelHopper hopper_{context_};
+  Initiator initiator_{context_, responder_, hopper_};
+  ToneDetector tone_detector_{context_, responder_, hopper_};
 };
 
 }  // namespace fieldmesh::mac

@@ -8,6 +8,21 @@ void MacContext::set_held(Holder holder, bool is_held) {
   phy.set_held(holder_mask_ != 0);
 }
 
+void MacContext::set_attempt_channel(std::optional<std::uint8_t> channel) {
+  attempt_channel_ = channel;
+  tune_control_channel();
+}
+
+void MacContext::set_idle_channel(std::uint8_t channel) {
+  idle_channel_ = channel;
+  if (!has_attempt()) tune_control_channel();
+}
+
+void MacContext::tune_control_channel() {
+  if ((holder_mask_ & to_underlying(Holder::kResponder)) == 0)
+    phy.tune_channel(get_control_channel());
+}
+
 RadioInstant MacContext::send_frame(ByteView bytes, std::uint8_t channel) {
   last_transmission_ = {.start_time = phy.get_time() + profile.turnaround,
                         .end_time = phy.send_frame(bytes, channel),

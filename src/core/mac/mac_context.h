@@ -16,6 +16,14 @@ constexpr bool is_within_guard_time(RadioInstant first, RadioInstant second) {
   return std::chrono::abs(first - second) <= kGuardTime;
 }
 
+constexpr std::uint8_t get_other_control_channel(std::uint8_t channel) {
+  return channel == kControlChannel ? kAlternateControlChannel : kControlChannel;
+}
+/// For an array with one element for each control channel.
+constexpr std::size_t get_control_index(std::uint8_t channel) {
+  return channel == kControlChannel ? 0 : 1;
+}
+
 /// A frame with a valid checksum, which has just ended.
 struct Reception {
   const AirFrame& frame;
@@ -52,6 +60,12 @@ class MacContext {
       : phy(radio_phy), listener(mac_listener), profile(radio_profile) {}
 
   void set_held(Holder holder, bool is_held);
+  /// The control channel of the initiator's attempt, if there is one, and else the idle channel.
+  std::uint8_t get_control_channel() const { return attempt_channel_.value_or(idle_channel_); }
+  /// Each retunes the radio to get_control_channel(), unless the caller does not own the radio.
+  void set_attempt_channel(std::optional<std::uint8_t> channel);
+  void set_idle_channel(std::uint8_t channel);
+  bool has_attempt() const { return attempt_channel_.has_value(); }
   /// As Phy::send_frame().
   RadioInstant send_frame(ByteView bytes, std::uint8_t channel);
   /// The same for a frame that the caller does not keep.
@@ -59,6 +73,9 @@ class MacContext {
   const Transmission& get_last_transmission() const { return last_transmission_; }
   bool has_joined_wave() const {
     return phy.to_node_time(phy.get_time()) < settings.detect_tones_from;
+  }
+  bool is_listening_continuously() const {
+    return phy.to_node_time(phy.get_time()) < settings.continuous_until;
   }
   /// Uniform in [0, bound).
   std::uint32_t draw_below(std::uint32_t bound) {
@@ -71,9 +88,13 @@ class MacContext {
   ListenSettings settings{.continuous_until = Instant::min()};
 
  private:
+  void tune_control_channel();
+
   Transmission last_transmission_;
   ShortFrame short_frame_;
   std::uint8_t holder_mask_ = 0;
+  std::optional<std::uint8_t> attempt_channel_;
+  std::uint8_t idle_channel_ = kControlChannel;
 };
 
 }  // namespace fieldmesh::mac

@@ -152,7 +152,7 @@ void Responder::expect_frame(RadioInstant frame_time) {
 void Responder::end_dwell() {
   const RadioInstant now = context_.phy.get_time();
   const RadioProfile& profile = context_.profile;
-  context_.phy.tune_channel(kControlChannel);
+  context_.phy.tune_channel(context_.get_control_channel());
   if (dwell_ == Dwell::kExchange) {
     start_linger(now + profile.turnaround);
     if (!last_frame_hash_) {

@@ -18,25 +18,46 @@ constexpr int kHoldFrameTimes = 240;
 }  // namespace
 
 void ToneDetector::handle_carrier() {
-  const Instant now = context_.phy.to_node_time(context_.phy.get_time());
   // The node's own budget has paid for this hold.
   if (context_.has_joined_wave() && std::exchange(held_until_, {}) > context_.phy.get_time())
     hold_budget_.refund_tokens(1);
-  if (remaining_check_count_ > 0 || context_.has_joined_wave() ||
-      now < scan_budget_.get_available_time()) {
-    return;
+  if (!context_.has_joined_wave()) start_check();
+}
+
+void ToneDetector::poll_carrier() {
+  const Phy& phy = context_.phy;
+  // The tones of a wave that the node has joined may prolong a jam, but must not start one.
+  const bool is_in_wave =
+      context_.has_joined_wave() && context_.settings.detect_tones_from != kNever;
+  if ((!is_in_wave || hopper_.is_jammed(context_.get_control_channel())) &&
+      phy.get_time() >= phy.get_ready_time() && phy.is_carrier_busy()) {
+    start_check();
   }
+}
+
+bool ToneDetector::can_scan() const {
+  return !context_.has_joined_wave() &&
+         context_.phy.to_node_time(context_.phy.get_time()) >=
+             scan_budgets_[get_control_index(channel_)].get_available_time();
+}
+
+void ToneDetector::start_check() {
+  if (is_checking()) return;
+  channel_ = context_.get_control_channel();
+  if (!can_scan() && !hopper_.is_tone_counted(channel_)) return;
   remaining_check_count_ = kCheckCount;
   schedule_check();
 }
 
 void ToneDetector::handle_timer(bool can_leave) {
   Phy& phy = context_.phy;
-  if (responder_.is_dwelling() || phy.get_time() < phy.get_ready_time() || !phy.is_carrier_busy()) {
+  if (responder_.is_dwelling() || context_.get_control_channel() != channel_ || phy.get_time() < phy.get_ready_time() || !phy.is_carrier_busy()) {
     remaining_check_count_ = 0;
   } else if (--remaining_check_count_ > 0) {
     schedule_check();
   } else {
+    hopper_.record_tone(channel_);
+    if (!can_scan()) return;
     record_tone();
     if (can_leave) start_scan();
   }
@@ -47,7 +68,10 @@ void ToneDetector::record_tone() {
   const RadioInstant now = phy.get_time();
   const Duration frame_time = context_.profile.get_airtime(kMaxAirFrameBytes);
   const Duration tone_time = kToneFrameTimes * frame_time;
-  if (now - std::exchange(tone_detected_at_, now) > tone_time) tone_started_at_ = now;
+  if (now - std::exchange(tone_detected_at_, now) > tone_time) {
+    tone_started_at_ = now;
+    scan_count_ = 0;
+  }
   // Every scan may fail, so the radio also listens for the order that follows a wave.
   if (now - tone_started_at_ > tone_time && now > held_until_ &&
       hold_budget_.try_consume_token(phy.to_node_time(now))) {
@@ -58,10 +82,10 @@ void ToneDetector::record_tone() {
 
 void ToneDetector::start_scan() {
   Phy& phy = context_.phy;
-  scan_budget_.consume_token(phy.to_node_time(phy.get_time()));
+  scan_budgets_[get_control_index(channel_)].consume_token(phy.to_node_time(phy.get_time()));
   const Duration frame_time = context_.profile.get_airtime(kMaxAirFrameBytes);
   const RadioInstant scan_end = phy.get_time() + kScanFrameTimes * frame_time;
-  responder_.start_scan(kWakeChannel, scan_end);
+  responder_.start_scan(scan_count_++ % 2 == 0 ? kWakeChannel : kAlternateWakeChannel, scan_end);
   // If the tone lasts, its next frame starts another scan.
   phy.keep_awake(scan_end + frame_time * 5 / 4);
 }

@@ -1,37 +1,49 @@
-// Recognizes a wake strobe by its energy, and looks for its wake frame on kWakeChannel.
+// Recognizes a wake strobe by its energy, and looks for its wake frame on the wake channels.
 //
 // All nodes behind the front of a wave strobe at once, so their frames on the control channel
 // cannot be decoded. But only they keep that channel busy without a gap. Each sender also puts a
 // short copy on the wake channel once per long frame, where so little airtime rarely collides.
 #pragma once
 
+#include "core/mac/channel_hopper.h"
 #include "core/mac/responder.h"
 
 namespace fieldmesh::mac {
 
 class ToneDetector {
  public:
-  ToneDetector(MacContext& context, Responder& responder)
-      : context_(context), responder_(responder) {}
+  ToneDetector(MacContext& context, Responder& responder, ChannelHopper& hopper)
+      : context_(context), responder_(responder), hopper_(hopper) {}
 
-  /// The radio listens on the control channel, and has found the carrier busy.
+  bool is_checking() const { return remaining_check_count_ > 0; }
+  /// The radio listens on a control channel, and has found the carrier busy.
   void handle_carrier();
+  /// The same if the carrier is busy, because interference raises no interrupt outside a sample.
+  void poll_carrier();
   /// A scan starts only if `can_leave` the control channel.
   void handle_timer(bool can_leave);
 
  private:
+  bool can_scan() const;
+  void start_check();
   void record_tone();
   void start_scan();
   void schedule_check();
 
   MacContext& context_;
   Responder& responder_;
+  ChannelHopper& hopper_;
   std::uint8_t remaining_check_count_ = 0;
+  /// The control channel of the current check.
+  std::uint8_t channel_ = kControlChannel;
+  /// The scans of the current tone, which alternate between the wake channels.
+  std::uint8_t scan_count_ = 0;
   RadioInstant tone_started_at_{};
   RadioInstant tone_detected_at_{};
   RadioInstant held_until_{};
   RateLimiter<kWakeRate> hold_budget_;
-  RateLimiter<kToneScanRate> scan_budget_;
+  /// For each control channel, so that a jam of one does not hide the waves on the other.
+  std::array<RateLimiter<kToneScanRate>, 2> scan_budgets_;
 };
 
 }  // namespace fieldmesh::mac

@@ -19,8 +19,8 @@ inline constexpr Duration kWakeUpTime = 400us;
 inline constexpr int kMaxSampleExtensionCount = 3;
 
 /// Simultaneous timers expire in this order, after any frame that ends or starts at that instant.
-enum class PhyTimer : std::uint8_t { kDwell, kScheduledReception, kRequest, kToneCheck };
-inline constexpr std::size_t kPhyTimerCount = 4;
+enum class PhyTimer : std::uint8_t { kDwell, kScheduledReception, kRequest, kToneCheck, kVisit };
+inline constexpr std::size_t kPhyTimerCount = 5;
 
 class Phy {
  public:
@@ -35,7 +35,7 @@ class Phy {
   /// For backoff and jitter, not for secrets.
   virtual std::uint64_t draw_random_bits() = 0;
 
-  /// Sets when the receiver is on without being asked to.
+  /// Sets when the receiver is on without being asked to, and the initial value of the checksum.
   virtual void configure_listening(const ListenSettings& settings) = 0;
   /// Ends a sample that has lasted for its window, although it has just received a frame.
   virtual void end_sample() = 0;

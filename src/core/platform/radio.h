@@ -1,8 +1,8 @@
 // The interface to medium access (core/mac), which does the microsecond work with parameters that
 // the node chooses.
 //
-// An idle radio listens on kControlChannel, continuously or in short periodic samples. There are
-// five ways to send:
+// An idle radio listens on kControlChannel, continuously or in short periodic samples, and visits
+// kAlternateControlChannel. Strobes use either. There are five ways to send:
 //
 //   unicast, control channel    Carrier sense, then each frame with its link acknowledgement.
 //   unicast, data channel       Carrier sense, then a strobe that names the destination and
@@ -11,10 +11,9 @@
 //   broadcast, control channel  Carrier sense, then the frame.
 //   broadcast, data channel     Broadcast strobes that name the channel and count down to the
 //                               frame, repeated for `strobe_duration`; then the frames, once each.
-//   wake strobe                 A broadcast of kWake. Without carrier sense and for
-//   `strobe_duration`,
-//                               the frame alternates between kWakeChannel and, padded to about the
-//                               largest size, the control channel.
+//   wake strobe                 A broadcast of kWake. For `strobe_duration` and without carrier
+//                               sense, the frame alternates between a wake channel and, padded to
+//                               about the largest size, the control channel.
 #pragma once
 
 #include <optional>
@@ -28,6 +27,14 @@ namespace fieldmesh {
 inline constexpr std::uint8_t kChannelCount = 16;
 inline constexpr std::uint8_t kControlChannel = 0;
 inline constexpr std::uint8_t kWakeChannel = 15;
+/// No 4 adjacent channels include both control channels, or both wake channels.
+inline constexpr std::uint8_t kAlternateControlChannel = 8;
+inline constexpr std::uint8_t kAlternateWakeChannel = 7;
+
+constexpr bool is_control_channel(std::uint8_t channel) {
+  return channel == kControlChannel || channel == kAlternateControlChannel;
+}
+
 /// The frames that one strobe announces: of any type, and packets for one neighbour.
 inline constexpr std::size_t kMaxBurstFrameCount = 4;
 inline constexpr std::size_t kMaxUnicastFrameCount = 8;
@@ -38,6 +45,9 @@ inline constexpr std::size_t kStrobeBytes = 8;
 inline constexpr std::size_t kWakeFrameBytes = 20;
 inline constexpr std::size_t kBroadcastStrobeBytes = 7;
 inline constexpr std::size_t kPreambleBytes = 8;
+
+/// Every version of the protocol visits kAlternateControlChannel at least this often: 0.005 mA.
+inline constexpr Duration kMaxVisitInterval = 590ms;
 
 /// A timer that spans a sleep runs on a 32,768 Hz crystal. This is its tick, rounded up.
 inline constexpr Duration kSleepTimerTick = 31us;
@@ -71,6 +81,18 @@ struct RadioProfile {
   constexpr Duration get_max_strobe_gap() const { return 2 * turnaround + turnaround / 3; }
   /// The shortest sample that cannot miss them.
   constexpr Duration get_sample_window() const { return get_max_strobe_gap() + energy_time; }
+  /// A strobe with short gaps starts within every visit to the other control channel.
+  constexpr Duration get_visit_window() const {
+    return get_max_strobe_gap() + get_airtime(kStrobeBytes) + kGuardTime;
+  }
+  /// How long before a sample its visit starts.
+  constexpr Duration get_visit_offset() const { return 4 * get_max_strobe_period(); }
+  /// The time from one frequent visit of a receiver that is on continuously to the next.
+  constexpr Duration get_awake_visit_gap() const { return 4 * get_max_strobe_period(); }
+  /// The shortest strobe duration that meets such a visit.
+  constexpr Duration get_visit_strobe_duration() const {
+    return get_awake_visit_gap() + get_visit_window() + turnaround;
+  }
   bool operator==(const RadioProfile&) const = default;
 };
 
@@ -116,6 +138,8 @@ struct LoadReport {
 
 struct ListenSettings {
   NodeId address{};
+  /// The initial value of each frame's checksum, so the frames of another network are corrupt.
+  std::uint16_t network_tag = 0;
   /// The receiver is on continuously before this instant and samples afterwards.
   Instant continuous_until = kNever;
   /// When each sample starts, rounded to the nearest tick of the sleep timer, and how long it
@@ -134,6 +158,9 @@ struct ListenSettings {
   FlowMask refused_flows = 0;
   /// From this instant, lasting energy on the control channel starts a scan of kWakeChannel.
   Instant detect_tones_from = kNever;
+  /// Between visits to kAlternateControlChannel without interference: a multiple of
+  /// `base_interval`. If it is zero, the radio never uses that channel unasked.
+  Duration visit_interval{};
 
   bool has_samples() const { return samples.interval > 0us && sample_window > 0us; }
   bool operator==(const ListenSettings&) const = default;
@@ -145,6 +172,12 @@ struct TransmitRequest {
   NodeId destination{};  // kNoNode broadcasts. On the control channel, one frame only.
   Burst frames;          // A broadcast has at most kMaxBurstFrameCount.
   std::uint8_t channel = kControlChannel;
+  /// Unless it is kControlChannel: the data channel on which a unicast is repeated at once if
+  /// `channel` fails, and that of a broadcast on the control channel that must use both.
+  std::uint8_t fallback_channel = kControlChannel;
+  /// A unicast strobes on kAlternateControlChannel. The radio overrides this choice if it finds
+  /// exactly one of the two jammed. On that channel, `start` is moved to the visit.
+  bool prefers_alternate_control = false;
   Flow flow = kControlFlow;
   /// If set, each attempt starts at the next instant of this schedule. The radio keeps receiving
   /// while it waits, as it does during a backoff.
@@ -180,6 +213,9 @@ struct ReceiverReport {
   LoadReport load;
 };
 
+/// Where kControlChannel is jammed.
+enum class InterferenceLevel : std::uint8_t { kNone, kNearby, kLocal };
+
 struct TransmitResult {
   TransmitStatus status{};
   /// The number of leading frames that were acknowledged.
@@ -191,6 +227,11 @@ struct TransmitResult {
   std::optional<ReceiverReport> receiver;
   /// Another radio was using the channel when the request first tried to access it.
   bool was_channel_busy = false;
+  /// The last attempt was on kAlternateControlChannel.
+  bool used_alternate_control = false;
+  /// The first data channel on which a frame stayed unacknowledged, or else kControlChannel.
+  std::uint8_t failed_channel = kControlChannel;
+  InterferenceLevel interference_level = InterferenceLevel::kNone;
 };
 
 /// A broadcast, or a unicast to ListenSettings::address, with its checksum verified and removed.

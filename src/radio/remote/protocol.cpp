@@ -29,6 +29,7 @@ class Encoder {
   void visit_value(std::uint64_t value) { writer_.write_u64(value); }
   void visit_value(NodeId value) { writer_.write_node_id(value); }
   void visit_value(TransmitStatus value) { writer_.write_u8(to_underlying(value)); }
+  void visit_value(InterferenceLevel value) { writer_.write_u8(to_underlying(value)); }
   void visit_value(Duration value) { writer_.write_u64(value.count()); }
   void visit_value(Instant value) {
     visit_value(std::clamp(value.time_since_epoch(), -kMaxMagnitude, kMaxMagnitude));
@@ -61,6 +62,9 @@ class Decoder {
   void visit_value(NodeId& value) { value = reader_.read_node_id(); }
   void visit_value(TransmitStatus& value) {
     value = TransmitStatus{read_bounded_byte(to_underlying(TransmitStatus::kCancelled))};
+  }
+  void visit_value(InterferenceLevel& value) {
+    value = InterferenceLevel{read_bounded_byte(to_underlying(InterferenceLevel::kLocal))};
   }
   void visit_value(Duration& value) { value = read_duration(0us); }
   void visit_value(Instant& value) { value = Instant{read_duration(-kMaxMagnitude)}; }
@@ -106,13 +110,13 @@ struct Layout {
   }
   void visit_field(PeriodicSchedule& schedule) { visit_fields(schedule.anchor, schedule.interval); }
   void visit_field(ListenSettings& settings) {
-    visit_fields(settings.address, settings.continuous_until, settings.samples,
+    visit_fields(settings.address, settings.network_tag, settings.continuous_until, settings.samples,
                  settings.sample_window, settings.sample_extension, settings.base_interval,
                  settings.load, settings.linger, settings.refused_flows,
-                 settings.detect_tones_from);
+                 settings.detect_tones_from, settings.visit_interval);
   }
   void visit_field(TransmitRequest& request) {
-    visit_fields(request.destination, request.channel, request.flow, request.start,
+    visit_fields(request.destination, request.channel, request.fallback_channel, request.prefers_alternate_control, request.flow, request.start,
                  request.backoff_slot_count, request.max_backoff_slot_count,
                  request.max_attempt_count, request.strobe_duration, request.has_short_gaps,
                  request.attenuation_db, request.frames);
@@ -121,7 +125,7 @@ struct Layout {
   void visit_field(ReceiverReport& report) { visit_fields(report.sampled_at, report.load); }
   void visit_field(TransmitResult& result) {
     visit_fields(result.status, result.acknowledged_count, result.transmission_count,
-                 result.answered_at, result.receiver, result.was_channel_busy);
+                 result.answered_at, result.receiver, result.was_channel_busy, result.used_alternate_control, result.failed_channel, result.interference_level);
   }
   void visit_field(QueuedFrame& frame) {
     visit_fields(frame.snr_db, frame.received_at, frame.bytes);

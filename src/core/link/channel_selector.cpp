@@ -1,0 +1,105 @@
+#include "core/link/channel_selector.h"
+
+namespace fieldmesh {
+namespace {
+
+/// A pump's radio limits its throughput, so the relays around it keep off the first data channels.
+constexpr std::uint8_t kPumpChannelCount = 3;
+constexpr std::array<std::uint8_t, 11> kDrawnChannels{4, 5, 6, 7, 9, 10, 11, 12, 13, 14, 15};
+/// Two channels that are this far apart are never among the same 4 adjacent ones.
+constexpr int kMinFallbackDistance = 4;
+/// After a failure of its usual channel, one transmission in this many tries that channel again.
+constexpr std::uint8_t kProbePeriod = 16;
+/// A jammed node searches after this many failures, because its neighbour may not know of the jam.
+constexpr unsigned kJammedSearchFailureCount = 2;
+
+}  // namespace
+
+void ChannelSelector::choose_data_channels(const Neighbor& neighbor, TransmitRequest& request) {
+  if (!neighbor.is_pump && !environment_.identity.is_pump()) return draw_data_channels(request);
+  const NodeId pump_id = neighbor.is_pump ? neighbor.id : environment_.own_id;
+  request.channel = static_cast<std::uint8_t>(1 + to_underlying(pump_id) % kPumpChannelCount);
+  request.fallback_channel = request.channel + kAlternateControlChannel;
+  if (pump_fallback_count_ == 0) return;
+  --pump_fallback_count_;
+  std::swap(request.channel, request.fallback_channel);
+}
+
+void ChannelSelector::draw_data_channels(TransmitRequest& request) {
+  StaticVector<std::uint8_t, kDrawnChannels.size()> channels;
+  for (const std::uint8_t channel : kDrawnChannels) {
+    if (std::ranges::count(failed_channels_, channel) == 0) channels.push_back(channel);
+  }
+  std::size_t index = environment_.draw_index(channels.size());
+  request.channel = channels[index];
+  // The 6 or more channels span at least 5, so only one in their middle has no such partner.
+  request.fallback_channel = request.channel > kAlternateControlChannel ? kDrawnChannels.front()
+                                                                        : kDrawnChannels.back();
+  for (std::size_t count = channels.size(); count > 0; --count) {
+    index = (index + 1) % channels.size();
+    if (std::abs(channels[index] - request.channel) < kMinFallbackDistance) continue;
+    request.fallback_channel = channels[index];
+    return;
+  }
+}
+
+void ChannelSelector::choose_control_channel(const Neighbor& neighbor, TransmitRequest& request) {
+  request.prefers_alternate_control = next_on_alternate_.contains(neighbor.index);
+  if (!try_start_search(neighbor)) return;
+  request.prefers_alternate_control = true;
+  const Duration visit_interval = environment_.get_visit_interval();
+  if (request.start) {
+    request.start->interval = environment_.get_sample_interval();
+    request.max_attempt_count = static_cast<std::uint8_t>(visit_interval / request.start->interval);
+  } else {
+    request.strobe_duration = visit_interval + environment_.settings.profile.get_visit_window();
+    request.max_attempt_count = 1;
+  }
+}
+
+bool ChannelSelector::try_start_search(const Neighbor& neighbor) {
+  if (answered_on_alternate_.contains(neighbor.index)) return false;
+  const Instant now = environment_.get_time();
+  const unsigned failure_count = neighbor.quality.get_failure_count();
+  if (interference_level_ == InterferenceLevel::kLocal) {
+    return failure_count >= kJammedSearchFailureCount && failure_count % 2 == 0 &&
+           jammed_search_budget_.try_consume_token(now);
+  }
+  // Interference below the threshold of the energy measurement shows only in lasting failures.
+  return neighbor.quality.is_suspect() && failure_count % 4 == 0 && !scheduler_.is_congested() &&
+         suspect_search_budget_.try_consume_token(now);
+}
+
+void ChannelSelector::record_result(const Neighbor* neighbor, const TransmitResult& result) {
+  interference_level_ = result.interference_level;
+  if (result.failed_channel != kControlChannel) record_failed_channel(result.failed_channel);
+  if (neighbor != nullptr && result.status != TransmitStatus::kCancelled)
+    record_control_result(neighbor->index, result);
+}
+
+void ChannelSelector::record_control_result(NeighborIndex index, const TransmitResult& result) {
+  bool is_next_on_alternate = false;
+  if (!result.answered_at) {
+    // Elsewhere, the retries of each loss burst would make receivers visit often for nothing.
+    is_next_on_alternate =
+        !result.used_alternate_control &&
+        (interference_level_ != InterferenceLevel::kNone || answered_on_alternate_.contains(index));
+  } else if (result.used_alternate_control) {
+    answered_on_alternate_.insert(index);
+    is_next_on_alternate = environment_.draw_index(kProbePeriod) != 0;
+  } else {
+    answered_on_alternate_.erase(index);
+  }
+  next_on_alternate_.erase(index);
+  if (is_next_on_alternate) next_on_alternate_.insert(index);
+}
+
+void ChannelSelector::record_failed_channel(std::uint8_t channel) {
+  if (channel <= kPumpChannelCount) {
+    pump_fallback_count_ = kProbePeriod;
+  } else if (std::ranges::count(failed_channels_, channel) == 0) {
+    failed_channels_.push_back_evicting(channel);
+  }
+}
+
+}  // namespace fieldmesh
