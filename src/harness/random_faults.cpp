@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "harness/field.h"
@@ -47,6 +48,8 @@ class FaultGenerator {
     // The only holder of an order may have lost its disk, so the operator repeats the revocations.
     add_event(end_s_ + 1, {.action = Action::kRevoke, .nodes = stolen_, .via = list_pumps()});
     if (field_.pump_count > 1 && sampler_.draw_boolean(0.5)) add_assignment();
+    if (Sampler sampler = rotation_attack_sampler_.derive_sampler(); sampler.draw_boolean(0.3))
+      add_interference(sampler);
     return format_events();
   }
 
@@ -267,6 +270,28 @@ class FaultGenerator {
     const double loss = sampler_.draw_choice({0.3, 0.4, 0.5, 1.0});
     add_event(time_s, {Action::kSetLoss, nodes, fmt::format("loss = {}\n", loss)});
     add_event(draw_time_after(time_s, 2, 60), {Action::kSetLoss, nodes, "loss = 0.05\n"});
+  }
+
+  /// Up to 4 adjacent channels, most often with a control channel among them. A third never ends.
+  void add_interference(Sampler& sampler) {
+    const int count = sampler.draw_choice({1, 4, 4, 4});
+    const int any_channel = sampler.draw_integer(0, kChannelCount - count);
+    std::vector<int> channels(count);
+    std::iota(channels.begin(), channels.end(),
+              sampler.draw_choice({0, 0, int{kAlternateControlChannel}, any_channel, any_channel}));
+    const Position center = sampler.draw_element(field_.nodes).position;
+    const double radius_m = sampler.draw_choice({10.0, 300.0, 1000.0, 1e5});
+    std::string keys = fmt::format("rect = [{}, {}, {}, {}]\nchannels = [{}]\n",
+                                   center.x_m - radius_m, center.y_m - radius_m,
+                                   center.x_m + radius_m, center.y_m + radius_m,
+                                   fmt::join(channels, ", "));
+    keys += fmt::format("snr_db = {}\n", sampler.draw_choice({3, 7, 9, 20, 20, 40}));
+    keys += fmt::format("duty = {}\n", sampler.draw_choice({0.2, 0.6, 0.9, 1.0, 1.0}));
+    keys += fmt::format("burst_ms = {}\n", sampler.draw_choice({0.2, 2.0, 2.0, 50.0, 3000.0}));
+    const double time_s = sampler.draw_real(0, end_s_ * 0.8);
+    add_event(time_s, {.action = Action::kInterfere, .keys = keys});
+    if (sampler.draw_boolean(2.0 / 3))
+      add_event(sampler.draw_real(time_s, end_s_), {Action::kStopInterference});
   }
 
   /// Follows the faults, because the deadlines assume that the order reaches both pumps. Backlogs

@@ -16,10 +16,16 @@ enum class RandomStream : std::uint64_t {
   kHardware,
   kAdversary,
   kPastRevocations,
+  kNeighborNetwork,
 };
 
 inline radio::Random create_random(std::uint64_t seed, RandomStream stream) {
   return radio::Random(seed).derive_stream(to_underlying(stream));
+}
+
+/// The seed of Scenario::neighbor_network, and so of its layout and its authority.
+inline std::uint64_t get_neighbor_seed(std::uint64_t seed) {
+  return create_random(seed, RandomStream::kNeighborNetwork).draw_bits();
 }
 
 inline double draw_uniform(radio::Random& random, double min, double max) {

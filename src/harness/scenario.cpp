@@ -91,12 +91,16 @@ FieldSettings make_listed_field(const TomlValue& source, std::vector<FieldNode> 
   return {.nodes = std::move(nodes), .node_count = node_count, .pump_count = pump_count};
 }
 
-FieldSettings read_generated_field(const TomlValue& table) {
-  FieldSettings field;
+void read_node_counts(const TomlValue& table, FieldSettings& field) {
   field.node_count = table.get_member("node_count").read_integer(1, kMaxNodeCount);
   if (const auto value = table.find_member("pump_count")) {
     field.pump_count = value->read_integer(1, std::min(field.node_count, kMaxPumpCount));
   }
+}
+
+FieldSettings read_generated_field(const TomlValue& table) {
+  FieldSettings field;
+  read_node_counts(table, field);
   field.width_m = table.get_member("width_m").read_number(0, kMaxCoordinateM);
   field.height_m = table.get_member("height_m").read_number(0, kMaxCoordinateM);
   if (const auto value = table.find_member("layout")) {
@@ -190,6 +194,14 @@ RectSelector read_rect(const TomlValue& value) {
   const Position max = read_coordinates(cells[2], cells[3]);
   if (min.x_m > max.x_m || min.y_m > max.y_m) value.reject_value("needs x0 <= x1 and y0 <= y1");
   return {min, max};
+}
+
+NeighborNetworkSettings read_neighbor_network(const TomlValue& table) {
+  table.check_keys({"node_count", "pump_count", "rect"});
+  const auto [min, max] = read_rect(table.get_member("rect"));
+  FieldSettings field{.width_m = max.x_m - min.x_m, .height_m = max.y_m - min.y_m};
+  read_node_counts(table, field);
+  return {field, min};
 }
 
 radio::Interference read_interference(const TomlValue& table) {
@@ -300,7 +312,7 @@ ScenarioEvent read_event(const TomlValue& table, const Scenario& scenario) {
 
 Scenario read_scenario(const TomlValue& root, const std::filesystem::path& path) {
   root.check_keys({"seed", "warmup_s", "duration_s", "drain_s", "field", "radio", "traffic",
-                   "history", "event"});
+                   "history", "neighbor_network", "event"});
   Scenario scenario;
   scenario.name = path.stem();
   if (const auto value = root.find_member("seed")) scenario.seed = value->read_integer(0, kMaxSeed);
@@ -310,6 +322,8 @@ Scenario read_scenario(const TomlValue& root, const std::filesystem::path& path)
   if (const auto table = root.find_member("radio")) read_radio(*table, scenario);
   if (const auto table = root.find_member("traffic")) scenario.traffic = read_traffic(*table);
   if (const auto table = root.find_member("history")) scenario.history = read_history(*table);
+  if (const auto table = root.find_member("neighbor_network"))
+    scenario.neighbor_network = read_neighbor_network(*table);
   if (const auto events = root.find_member("event")) {
     const std::string shape = fmt::format("at most {} [[event]] tables", kMaxEventCount);
     for (const TomlValue& table : events->read_tuple(0, kMaxEventCount, shape)) {

@@ -174,6 +174,13 @@ struct HistorySettings {
   std::size_t order_count = 0;
 };
 
+/// Another authority's mesh, with the same radio settings and traffic.
+struct NeighborNetworkSettings {
+  FieldSettings field;
+  /// The position of that field's point (0, 0).
+  Position origin;
+};
+
 struct Scenario {
   std::string name;
   std::uint64_t seed = 1;
@@ -188,6 +195,7 @@ struct Scenario {
   double loss = 0.05;
   TrafficSettings traffic;
   HistorySettings history;
+  std::optional<NeighborNetworkSettings> neighbor_network;
   /// In order of time, then of the file.
   std::vector<ScenarioEvent> events;
 

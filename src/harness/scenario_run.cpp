@@ -27,10 +27,20 @@ Result<> check_message_count(const Scenario& scenario) {
                           count, kMaxMessageCount);
 }
 
+Result<> check_neighbor_network(Scenario scenario) {
+  scenario.field = scenario.neighbor_network.value().field;
+  scenario.seed = get_neighbor_seed(scenario.seed);
+  FIELDMESH_TRY(check_message_count(scenario));
+  if (const auto nodes = generate_layout(scenario); !nodes)
+    return make_input_error("neighbor_network: {}", nodes.error().message);
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ScenarioRun>> ScenarioRun::create(Scenario scenario) {
   FIELDMESH_TRY(check_message_count(scenario));
+  if (scenario.neighbor_network) FIELDMESH_TRY(check_neighbor_network(scenario));
   FIELDMESH_TRY_ASSIGN(std::vector<FieldNode> nodes, generate_layout(scenario));
   std::unique_ptr<ScenarioRun> run(new ScenarioRun(std::move(scenario), std::move(nodes)));
   FIELDMESH_TRY_ASSIGN(run->past_,

@@ -62,7 +62,9 @@ Consumption MeasurementRecorder::get_consumption(NodeIndex node) const {
 
 RadioSample MeasurementRecorder::sample_radios(ScenarioTime now) {
   radio::MediumCounters counters;
-  for (const auto& region : regions_) counters += region->get_medium().get_counters();
+  for (const auto& region : regions_) {
+    if (&region->get_world() == &world_) counters += region->get_medium().get_counters();
+  }
   const std::vector<Consumption> consumptions = read_nodes(probe_);
   return radio_sampler_.take_sample(now, counters,
                                     [&](NodeIndex node) { return consumptions[node]; });

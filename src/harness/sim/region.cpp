@@ -15,15 +15,14 @@ bool needs_audit(ByteView bytes) {
 
 }  // namespace
 
-Region::Region(World& world, RegionLayout layout)
+Region::Region(World& world, const radio::LinkTable& links, const radio::MediumOptions& options, RegionLayout layout)
     : world_(world),
       layout_(std::move(layout)),
-      is_whole_field_(layout_.own_count == world.run.get_field().get_node_count()),
+      is_whole_field_(layout_.own_count == links.get_node_count()),
       mirrors_(layout_.own_count),
       is_mirrored_(layout_.own_count),
       lookahead_(world.run.get_scenario().mesh.profile.turnaround),
-      medium_(world.run.get_field().get_links().select_nodes(layout_.nodes),
-              get_medium_options(world.run.get_scenario()), *this),
+      medium_(links.select_nodes(layout_.nodes), options, *this),
       audit_tap_([&world](const radio::Transmission& transmission) {
         world.audit.check_transmission(world.start_time + transmission.start_time, transmission);
         world.adversary.record_transmission(transmission);
@@ -53,7 +52,8 @@ Region::~Region() = default;
 void Region::create_nodes(std::span<SimulatedNode*> field_nodes) {
   nodes_ = decltype(nodes_)(layout_.own_count);
   for (LocalIndex node = 0; node < nodes_.size(); ++node) {
-    field_nodes[layout_.nodes[node]] = &nodes_[node].emplace(*this, layout_.nodes[node], node);
+    const NodeIndex index = layout_.nodes[node] - layout_.first_index;
+    field_nodes[index] = &nodes_[node].emplace(*this, index, node);
     nodes_[node]->boot_firmware();
   }
   const auto controller = std::ranges::find_if(
@@ -182,7 +182,7 @@ void Region::add_tap(const radio::Tap& tap) {
 
 void Region::report_transmission(const radio::Transmission& transmission, const radio::Tap& tap) {
   submit_report([&tap, start_time = transmission.start_time,
-                 sender = layout_.nodes[transmission.sender], channel = transmission.channel,
+                 sender = layout_.nodes[transmission.sender] - layout_.first_index, channel = transmission.channel,
                  bytes = FrameBuffer(transmission.bytes)](ScenarioTime /*time*/) {
     tap({start_time, sender, channel, bytes});
   });

@@ -31,7 +31,8 @@ using LocalIndex = radio::NodeIndex;
 
 class Region final : private radio::MediumListener {
  public:
-  Region(World& world, RegionLayout layout);
+  /// `links` has the nodes of every network.
+  Region(World& world, const radio::LinkTable& links, const radio::MediumOptions& options, RegionLayout layout);
   ~Region();
 
   // ---- For the region's nodes ----

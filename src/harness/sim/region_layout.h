@@ -9,6 +9,8 @@ struct RegionLayout {
   /// The region's own nodes, and then its halo: the other nodes whose signals reach those.
   std::vector<NodeIndex> nodes;
   std::size_t own_count = 0;
+  /// In `nodes`, the index of the first node of the region's network. See NeighborNetwork.
+  NodeIndex first_index = 0;
 };
 
 /// Returns one region with every node, in the field's order.

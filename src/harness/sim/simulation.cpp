@@ -37,15 +37,19 @@ void apply_step_to_node(const Step& step, SimulatedNode& node) {
   }
 }
 
-Regions create_regions(World& world, const SimulationOptions& options) {
+Regions create_regions(World& world, NeighborNetwork* neighbor_network, const SimulationOptions& options) {
   const Field& field = world.run.get_field();
   const bool is_divided =
       field.get_node_count() >= options.min_divided_node_count && field.get_pumps().size() > 1;
   Regions regions;
   for (RegionLayout& layout : is_divided ? divide_field(field, world.run.get_moves())
                                          : std::vector{select_whole_field(field)}) {
-    regions.push_back(std::make_unique<Region>(world, std::move(layout)));
+    if (neighbor_network != nullptr) neighbor_network->extend_halo(layout);
+    regions.push_back(std::make_unique<Region>(
+        world, neighbor_network != nullptr ? neighbor_network->get_links() : field.get_links(),
+        get_medium_options(world.run.get_scenario()), std::move(layout)));
   }
+  if (neighbor_network != nullptr) regions.push_back(neighbor_network->create_region());
   return regions;
 }
 
@@ -53,7 +57,8 @@ Regions create_regions(World& world, const SimulationOptions& options) {
 
 Simulation::Simulation(ScenarioRun& run, const SimulationOptions& options)
     : world_(run),
-      regions_(create_regions(world_, options)),
+      neighbor_network_(run.get_scenario().neighbor_network ? std::make_unique<NeighborNetwork>(run) : nullptr),
+      regions_(create_regions(world_, neighbor_network_.get(), options)),
       nodes_(run.get_field().get_node_count()),
       recorder_(world_, regions_, nodes_, std::bind_front(&Simulation::visit_regions, this)),
       now_(world_.start_time),
@@ -106,7 +111,7 @@ SimulatedNode& Simulation::get_node(NodeId id) {
 
 void Simulation::add_tap(radio::Tap tap) {
   taps_.push_back(std::move(tap));
-  for (const auto& region : regions_) region->add_tap(taps_.back());
+  visit_regions([this](Region& region) { region.add_tap(taps_.back()); });
 }
 
 radio::Medium& Simulation::get_medium() {
@@ -154,6 +159,7 @@ void Simulation::run_events(ScenarioTime limit) {
       const Offer offer = workload.take_offer();
       nodes_[offer.node]->get_region().schedule_offer(*nodes_[offer.node], offer);
     }
+    if (neighbor_network_) neighbor_network_->schedule_offers(now_);
     run_batch();
   } while (now_ < limit);
 }
@@ -185,7 +191,7 @@ void Simulation::deliver_previous_reports() {
   for (const auto& region : regions_) {
     const ReportLog& reports = region->get_previous_reports();
     std::ranges::copy(reports.get_entries(), std::back_inserter(merged_reports_));
-    world_.nonce_audit.check_seals(reports.get_seals());
+    region->get_world().nonce_audit.check_seals(reports.get_seals());
   }
   for (const ReportLog::Entry& entry : merged_reports_) __builtin_prefetch(entry.report);
   std::ranges::stable_sort(merged_reports_, {}, &ReportLog::Entry::time);
@@ -200,7 +206,7 @@ void Simulation::deliver_reports() {
 
 void Simulation::visit_regions(const RegionFunction& function) {
   workers_.run_tasks([&](std::size_t task_index) {
-    if (task_index < regions_.size()) function(*regions_[task_index]);
+    if (task_index < regions_.size() && &regions_[task_index]->get_world() == &world_) function(*regions_[task_index]);
     return TaskStatus::kFinished;
   });
 }

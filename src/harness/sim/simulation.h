@@ -5,6 +5,7 @@
 #include <set>
 
 #include "harness/sim/measurement_recorder.h"
+#include "harness/sim/neighbor_network.h"
 #include "harness/sim/worker_pool.h"
 #include "host/parallel.h"
 
@@ -60,13 +61,15 @@ class Simulation {
   TaskStatus resume_task(std::size_t task_index);
   void deliver_previous_reports();
   void deliver_reports();
-  /// Calls `function` for every region, on all threads.
+  /// Calls `function` for every region of the first network, on all threads.
   void visit_regions(const RegionFunction& function);
   void execute_next_step();
   void add_thief_regions(std::span<const NodeIndex> thieves);
 
   World world_;
   std::deque<radio::Tap> taps_;
+  std::unique_ptr<NeighborNetwork> neighbor_network_;
+  /// That of the neighbour network is the last.
   Regions regions_;
   /// Each region is the task of its index, and one more task delivers the reports. These regions
   /// wait for that task, because it changes what their thieves read.
