@@ -4,6 +4,4 @@ Every exchange starts with a strobe on channel 0. Interference that keeps that c
 15 channels are free. On a strip of 3,000 nodes with channels 0 to 3 covered over 4 km, 436 nodes had the key after 180 s, and
 half of the readings were undelivered. None was lost.
 
-Not attempted yet: a second control channel. It changes the radio protocol and costs listening current.
-
-Test: `SimulationTest.InterferenceOnTheControlChannelDoesNotStopTheRotation`.
+**Resolved** by [a second control channel](second-control-channel.md). Test: `InterferenceAtPumpTest`.

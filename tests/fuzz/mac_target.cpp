@@ -19,10 +19,12 @@ void run_mac_input(ByteView input) {
   for (const NodeIndex node : {0, 1}) {
     ListenSettings settings = make_sampling_settings(node, TestField::kStartTime);
     settings.detect_tones_from = Instant{};
+    settings.visit_interval = 4 * kSampleInterval;
     field.medium.configure_listening(node, settings);
   }
   TransmitRequest unicast = make_unicast(0, 1, kDataChannel, 2);
   unicast.strobe_duration = 2 * kSampleInterval;
+  unicast.fallback_channel = kDataChannel + 4;
   std::size_t request_count = 0;
 
   Reader reader(input);

@@ -130,9 +130,7 @@ TEST(RandomScenario, IsValidAndCoversEveryActionAttackAndDiskMode) {
       disk_modes.insert(event.disk);
     }
   }
-  // Interference is not drawn, because a busy control channel is known to stop the mesh.
-  EXPECT_EQ(actions.count(Action::kInterfere) + actions.count(Action::kStopInterference), 0U);
-  EXPECT_EQ(actions.size(), kActionNames.size() - 2);
+  EXPECT_EQ(actions.size(), kActionNames.size());
   EXPECT_EQ(attacks.size(), kAttackNames.size());
   EXPECT_EQ(disk_modes.size(), kDiskModeNames.size());
   EXPECT_EQ(bit_rates.size(), 3);

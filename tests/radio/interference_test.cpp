@@ -44,6 +44,26 @@ TEST_F(InterferenceTest, DestroysFramesOnlyOnItsChannelsAndInItsRectangle) {
   EXPECT_EQ(count_receptions(), 1000U);
 }
 
+TEST_F(InterferenceTest, UnicastIsRepeatedOnItsFallbackChannel) {
+  field.medium.add_interference(make_interference(kDataChannel));
+  TransmitRequest request = make_unicast(1, 0, kDataChannel);
+  request.fallback_channel = kDataChannel + 4;
+  const TransmitResult result = field.run_request(1, request);
+  EXPECT_EQ(result.status, TransmitStatus::kSent);
+  EXPECT_EQ(result.failed_channel, kDataChannel);
+  EXPECT_EQ(field.frames[0].size(), 1U);
+}
+
+TEST_F(InterferenceTest, RadioOfAnotherNetworkNeitherAnswersNorQueues) {
+  field.medium.configure_listening(0, {.address = get_address(0), .network_tag = 1});
+  EXPECT_EQ(field.run_request(1, make_unicast(1, 0, kDataChannel)).status,
+            TransmitStatus::kNoAcknowledgement);
+  EXPECT_EQ(count_receptions(), 0U);
+  EXPECT_TRUE(field.find_records(FrameType::kLinkAck).empty());
+  field.medium.configure_listening(1, {.address = get_address(1), .network_tag = 1});
+  EXPECT_EQ(field.run_request(1, make_unicast(1, 0, kDataChannel)).status, TransmitStatus::kSent);
+}
+
 TEST_F(InterferenceTest, IsOnForItsShareOfTheTime) {
   Interference interference = make_interference(kDataChannel);
   interference.duty = 0.3;

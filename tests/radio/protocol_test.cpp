@@ -23,7 +23,7 @@ NodeMessage make_largest_node_message() {
 TEST(ProtocolTest, LargestMessagesRoundTrip) {
   const NodeMessage message = make_largest_node_message();
   const Datagram datagram = encode_message(message);
-  EXPECT_EQ(datagram.size(), 2163U);
+  EXPECT_EQ(datagram.size(), 2175U);
   const NodeMessage parsed = parse_node_message(datagram).value();
   EXPECT_EQ(parsed.settings, message.settings);
   EXPECT_THAT(encode_message(parsed), testing::ElementsAreArray(datagram));
@@ -33,7 +33,7 @@ TEST(ProtocolTest, LargestMessagesRoundTrip) {
   while (!reply.frames.full())
     reply.frames.push_back({message.request->frames[0], -3, Instant{2s}});
   const Datagram reply_datagram = encode_message(reply);
-  EXPECT_EQ(reply_datagram.size(), 1095U);
+  EXPECT_EQ(reply_datagram.size(), 1098U);
   EXPECT_THAT(encode_message(parse_medium_message(reply_datagram).value()),
               testing::ElementsAreArray(reply_datagram));
 }

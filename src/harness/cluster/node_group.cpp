@@ -13,6 +13,8 @@ constexpr Duration kReplyTimeout = 5s;
 }  // namespace
 
 Result<> check_events_supported(const harness::Scenario& scenario) {
+  if (scenario.neighbor_network)
+    return make_input_error("{}: only `fieldmesh sim` can run a neighbor_network", scenario.name);
   for (const harness::ScenarioEvent& event : scenario.events) {
     if (event.action == Action::kFillDisk || event.action == Action::kFreeDisk ||
         event.disk == DiskMode::kCorrupt) {

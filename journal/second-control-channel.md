@@ -1,0 +1,39 @@
+# A second control channel that a quiet field hardly pays for
+
+**Problem.** [Interference on channel 0](busy-control-channel.md) stopped the traffic and the rotation in its area. The mesh must
+survive the loss of any 4 adjacent channels, at any strength and duty, without a shared clock.
+
+## Options
+
+A sample costs 1 uC for the wake-up and 1.58 uC for its window. Only the last row was built; the others are arithmetic.
+
+| Design | Cost in a quiet field | Why not |
+| --- | --- | --- |
+| Both channels in every sample | 4.8 uC a sample instead of 2.6: +0.065 mA | The current |
+| Samples alternate between the channels | No current | A lone tone meets only every second sample, so the wake wave slows by up to half |
+| A node moves when it senses a jam | Nothing | Interference of 3 to 7 dB cannot be sensed, but breaks most links. A node outside the area does not know that its neighbour cannot hear its answers. |
+| **A rare visit, which becomes frequent on evidence** | 0.005 mA | |
+
+The rare visit is the invariant: a sender that tries for 590 ms reaches any radio on channel 8. Jam detection, the flag in
+broadcast strobes and the sender's memory only shorten that.
+
+**Retries in a quiet field stay on channel 0.** A retry on channel 8 meets a rare visit once in 17 attempts, and makes that receiver
+visit often for 100 s. At 5% loss every busy relay would do so for ever. So only a jam nearby, an earlier answer on channel 8 or a
+suspect link moves a retry.
+
+**The network tag is the checksum's initial value.** A tag in the strobes would have lengthened each by 8 us and left beacons, hellos
+and wake frames unfiltered. A reading has no spare byte for one.
+
+## Results
+
+A strip of 700 nodes and 7 km with 3 km covered, the pump included; seed 1. Seconds.
+
+| Interference | Last adoption | Reading p99 | Slowest reading |
+| --- | --- | --- | --- |
+| 0 to 3 | 0.66 | 1.97 | 2.7 |
+| 0 to 3, half of the time | 0.61 | 1.76 | 2.7 |
+| 0 to 3 at 7 dB | 0.61 | 6.62 | 15.0 |
+| 1 to 4; 6 to 9; 12 to 15 | 0.52; 0.52; 0.55 | 0.78; 0.77; 0.73 | 1.4; 1.3; 1.3 |
+
+**Cost in a quiet field** (1,500 nodes, 2 seeds): the median current rose from 0.101 to 0.106 mA. The reading p99 was 0.53 and 0.62 s,
+against 0.54 and 0.59 s.

@@ -1,0 +1,102 @@
+// The mesh beside interference and beside another network.
+#include <gmock/gmock.h>
+
+#include "sim/simulated_mesh.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+using testing::IsEmpty;
+
+/// A strip of about 12 hops with the pump in its middle. The order starts at one end.
+std::string build_strip_scenario(std::string_view power, std::string_view tables) {
+  return fmt::format(R"(
+    warmup_s = 25
+    duration_s = 60
+    field = {{ node_count = 100, width_m = 3000, height_m = 450 }}
+    radio = {{ power = "{}" }}
+    traffic = {{ reading_interval_s = 10 }}
+    {}
+    [[event]]
+    at_s = 40
+    action = "rotate"
+    via = {{ near = [0, 0] }})",
+                     power, tables);
+}
+
+/// The power mode, and the keys of an event that covers the middle third of the strip.
+class InterferenceAtPumpTest
+    : public testing::TestWithParam<std::tuple<std::string_view, std::string_view>> {};
+
+TEST_P(InterferenceAtPumpTest, RotationAndReadingsCrossTheArea) {
+  const auto [power, keys] = GetParam();
+  const std::string event = fmt::format(
+      "[[event]]\nat_s = 1\naction = 'interfere'\nrect = [1000, 0, 2000, 450]\n{}", keys);
+  const Outcome outcome = SimulatedMesh(build_strip_scenario(power, event)).run_and_check();
+  EXPECT_THAT(outcome.violations, IsEmpty());
+  const auto& rotation = outcome.report["rotations"][0];
+  EXPECT_GE(rotation["adopted_count"], 95);
+  EXPECT_LT(rotation["adoption_s"]["max"], 3);
+  EXPECT_LT(outcome.report["readings"]["latency_s"]["p50"], 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Channels, InterferenceAtPumpTest,
+    testing::Combine(testing::Values("low", "always_on"),
+                     testing::Values("channels = [0, 1, 2, 3]", "channels = [1, 2, 3, 4]",
+                                     "channels = [7, 8, 9, 10]", "channels = [12, 13, 14, 15]",
+                                     "channels = [0, 1, 2, 3]\nduty = 0.7",
+                                     "channels = [0, 1, 2, 3]\nsnr_db = 7")));
+
+TEST(InterferenceTest, MeshLeavesTheAlternateChannelAfterTheInterferenceEnds) {
+  SimulatedMesh mesh(build_strip_scenario("low", R"(
+    [[event]]
+    at_s = 1
+    action = "interfere"
+    rect = [1000, 0, 2000, 450]
+    channels = [0]
+    [[event]]
+    at_s = 20
+    action = "stop_interference")"));
+  std::size_t frame_count = 0;
+  mesh.simulation.add_tap([&](const radio::Transmission& transmission) {
+    if (transmission.channel == kAlternateControlChannel) ++frame_count;
+  });
+  mesh.simulation.run_until(20s);
+  EXPECT_GT(frame_count, 1000U);
+  mesh.simulation.run_until(900s);
+  frame_count = 0;
+  mesh.simulation.run_until(960s);
+  EXPECT_LT(frame_count, 500U);
+}
+
+constexpr std::string_view kNeighborNetwork =
+    "neighbor_network = { node_count = 100, pump_count = 1, rect = [0, 0, 3000, 450] }";
+
+TEST(NeighborNetworkTest, CostsOnlyAirtime) {
+  const Outcome alone = SimulatedMesh(build_strip_scenario("low", "")).run_and_check();
+  const Outcome outcome =
+      SimulatedMesh(build_strip_scenario("low", kNeighborNetwork)).run_and_check();
+  EXPECT_THAT(outcome.violations, IsEmpty());
+  EXPECT_EQ(outcome.report["node_count"], 100);
+  EXPECT_EQ(outcome.report["readings"]["acked"], alone.report["readings"]["acked"]);
+  EXPECT_GT(outcome.report["radio"]["collision_count"], alone.report["radio"]["collision_count"]);
+  EXPECT_EQ(outcome.report["drop_counts"]["bad_certificate"], 0);
+  EXPECT_EQ(outcome.report["drop_counts"]["malformed"], 0);
+  EXPECT_LT(outcome.report["rotations"][0]["adoption_s"]["max"], 1.5);
+}
+
+TEST(NeighborNetworkTest, ResultDoesNotDependOnTheThreadCount) {
+  const auto count_frames = [](std::size_t thread_count) {
+    SimulatedMesh mesh(build_strip_scenario("low", kNeighborNetwork),
+                       {.max_thread_count = thread_count});
+    std::size_t frame_count = 0;
+    mesh.simulation.add_tap([&](const radio::Transmission& /*transmission*/) { ++frame_count; });
+    mesh.simulation.run_until(-20s);
+    return frame_count;
+  };
+  EXPECT_EQ(count_frames(1), count_frames(2));
+}
+
+}  // namespace
+}  // namespace fieldmesh::harness
