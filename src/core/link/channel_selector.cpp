@@ -8,8 +8,10 @@ constexpr std::uint8_t kPumpChannelCount = 3;
 constexpr std::array<std::uint8_t, 11> kDrawnChannels{4, 5, 6, 7, 9, 10, 11, 12, 13, 14, 15};
 /// Two channels that are this far apart are never among the same 4 adjacent ones.
 constexpr int kMinFallbackDistance = 4;
-/// After a failure of its usual channel, one transmission in this many tries that channel again.
-constexpr std::uint8_t kProbePeriod = 16;
+/// After a failure of a pump's first channel, this many unicasts start on its second.
+constexpr std::uint8_t kPumpFallbackCount = 16;
+/// How often each link tries kControlChannel again.
+constexpr Duration kControlProbeInterval = 60s;
 /// A jammed node searches after this many failures, because its neighbour may not know of the jam.
 constexpr unsigned kJammedSearchFailureCount = 2;
 
@@ -44,6 +46,10 @@ void ChannelSelector::draw_data_channels(TransmitRequest& request) {
 }
 
 void ChannelSelector::choose_control_channel(const Neighbor& neighbor, TransmitRequest& request) {
+  if (const Instant now = environment_.get_time(); now >= probe_at_) {
+    probe_at_ = now + kControlProbeInterval;
+    next_on_alternate_.clear();
+  }
   request.prefers_alternate_control = next_on_alternate_.contains(neighbor.index);
   if (!try_start_search(neighbor)) return;
   request.prefers_alternate_control = true;
@@ -86,7 +92,7 @@ void ChannelSelector::record_control_result(NeighborIndex index, const TransmitR
         (interference_level_ != InterferenceLevel::kNone || answered_on_alternate_.contains(index));
   } else if (result.used_alternate_control) {
     answered_on_alternate_.insert(index);
-    is_next_on_alternate = environment_.draw_index(kProbePeriod) != 0;
+    is_next_on_alternate = true;
   } else {
     answered_on_alternate_.erase(index);
   }
@@ -96,7 +102,7 @@ void ChannelSelector::record_control_result(NeighborIndex index, const TransmitR
 
 void ChannelSelector::record_failed_channel(std::uint8_t channel) {
   if (channel <= kPumpChannelCount) {
-    pump_fallback_count_ = kProbePeriod;
+    pump_fallback_count_ = kPumpFallbackCount;
   } else if (std::ranges::count(failed_channels_, channel) == 0) {
     failed_channels_.push_back_evicting(channel);
   }

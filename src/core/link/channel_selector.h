@@ -36,6 +36,7 @@ class ChannelSelector {
   NeighborSet answered_on_alternate_;
   /// The neighbours whose next strobe is on that channel.
   NeighborSet next_on_alternate_;
+  Instant probe_at_{};
   RateLimiter<kSuspectSearchRate> suspect_search_budget_;
   RateLimiter<kJammedSearchRate> jammed_search_budget_;
   /// The data channels that failed last, which are not drawn: those of a jam, and one more.
