@@ -281,10 +281,9 @@ class FaultGenerator {
               sampler.draw_choice({0, 0, int{kAlternateControlChannel}, any_channel, any_channel}));
     const Position center = sampler.draw_element(field_.nodes).position;
     const double radius_m = sampler.draw_choice({10.0, 300.0, 1000.0, 1e5});
-    std::string keys = fmt::format("rect = [{}, {}, {}, {}]\nchannels = [{}]\n",
-                                   center.x_m - radius_m, center.y_m - radius_m,
-                                   center.x_m + radius_m, center.y_m + radius_m,
-                                   fmt::join(channels, ", "));
+    std::string keys = fmt::format(
+        "rect = [{}, {}, {}, {}]\nchannels = [{}]\n", center.x_m - radius_m, center.y_m - radius_m,
+        center.x_m + radius_m, center.y_m + radius_m, fmt::join(channels, ", "));
     keys += fmt::format("snr_db = {}\n", sampler.draw_choice({3, 7, 9, 20, 20, 40}));
     keys += fmt::format("duty = {}\n", sampler.draw_choice({0.2, 0.6, 0.9, 1.0, 1.0}));
     keys += fmt::format("burst_ms = {}\n", sampler.draw_choice({0.2, 2.0, 2.0, 50.0, 3000.0}));

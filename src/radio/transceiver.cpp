@@ -94,7 +94,13 @@ RadioInstant Transceiver::send_frame(ByteView bytes, std::uint8_t channel) {
   const RadioProfile& profile = get_profile();
   const MediumTime start_time = environment_.now + profile.turnaround;
   const MediumTime end_time = start_time + profile.get_airtime(bytes.size() + kChecksumBytes);
-  signal_ = {mac::parse_air_frame(bytes), start_time, end_time, node_, channel, attenuation_db_, get_receiver().get_settings().network_tag};
+  signal_ = {mac::parse_air_frame(bytes),
+             start_time,
+             end_time,
+             node_,
+             channel,
+             attenuation_db_,
+             get_receiver().get_settings().network_tag};
   get_receiver().tune_channel(channel, end_time + profile.turnaround);
   get_receiver().get_state().expected_token = signal_.frame.token;
   schedule_event(EventKind::kFrameStart, start_time);

@@ -35,8 +35,8 @@ void ChannelSelector::draw_data_channels(TransmitRequest& request) {
   std::size_t index = environment_.draw_index(channels.size());
   request.channel = channels[index];
   // The 6 or more channels span at least 5, so only one in their middle has no such partner.
-  request.fallback_channel = request.channel > kAlternateControlChannel ? kDrawnChannels.front()
-                                                                        : kDrawnChannels.back();
+  request.fallback_channel =
+      request.channel > kAlternateControlChannel ? kDrawnChannels.front() : kDrawnChannels.back();
   for (std::size_t count = channels.size(); count > 0; --count) {
     index = (index + 1) % channels.size();
     if (std::abs(channels[index] - request.channel) < kMinFallbackDistance) continue;

@@ -32,8 +32,7 @@ void raise_attempt_count(TransmitRequest& request) {
 
 TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
                                            std::span<const FrameBuffer> frames) {
-  TransmitRequest request{.destination = neighbor.id,
-                          .frames = Burst(frames)};
+  TransmitRequest request{.destination = neighbor.id, .frames = Burst(frames)};
   channels_.choose_data_channels(neighbor, request);
   scheduler_.set_contention(neighbor, classify_frame(neighbor, FrameType{frames[0][0]}), request);
   return request;

@@ -84,10 +84,11 @@ ShortFrame encode_phase_ack(Duration countdown, LoadReport load, std::uint16_t t
 
 ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count,
                          std::uint8_t nonce, std::optional<std::uint8_t> data_channel) {
-  const auto fields = static_cast<std::uint16_t>(
-      (frame_count - 1) << kFrameCountShift | unsigned{data_channel.value_or(request.channel)} << kChannelShift |
-      unsigned{to_underlying(request.flow)} % kFlowCount << kFlowShift |
-      nonce % (1U << kFlowShift));
+  const auto fields =
+      static_cast<std::uint16_t>((frame_count - 1) << kFrameCountShift |
+                                 unsigned{data_channel.value_or(request.channel)} << kChannelShift |
+                                 unsigned{to_underlying(request.flow)} % kFlowCount << kFlowShift |
+                                 nonce % (1U << kFlowShift));
   ShortFrame frame;
   Writer(frame)
       .write_u8(to_underlying(FrameType::kStrobe))
@@ -97,12 +98,14 @@ ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count
 }
 
 ShortFrame encode_broadcast_strobe(std::uint8_t data_channel, Duration countdown,
-                                   std::size_t frame_count, bool has_short_gap, bool is_sender_jammed) {
+                                   std::size_t frame_count, bool has_short_gap,
+                                   bool is_sender_jammed) {
   ShortFrame frame;
   Writer(frame)
       .write_u8(to_underlying(FrameType::kBroadcastStrobe))
       .write_u8(static_cast<std::uint8_t>((frame_count - 1) * kChannelCount + data_channel +
-                                          (has_short_gap ? kShortGapFlag : 0) + (is_sender_jammed ? kJammedFlag : 0)))
+                                          (has_short_gap ? kShortGapFlag : 0) +
+                                          (is_sender_jammed ? kJammedFlag : 0)))
       .write_u24(static_cast<std::uint32_t>(countdown.count()));
   return frame;
 }

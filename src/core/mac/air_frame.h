@@ -40,6 +40,6 @@ ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count
                          std::uint8_t nonce, std::optional<std::uint8_t> data_channel = {});
 ShortFrame encode_broadcast_strobe(std::uint8_t data_channel, Duration countdown,
                                    std::size_t frame_count = 1, bool has_short_gap = false,
- bool is_sender_jammed = false);
+                                   bool is_sender_jammed = false);
 
 }  // namespace fieldmesh::mac

@@ -69,7 +69,8 @@ class ChannelHopper {
   RadioInstant window_start_{};
   RadioInstant both_channels_until_{};
   RadioInstant jammed_neighbor_until_{};
-  /// A tone on kControlChannel makes the visits frequent until then, because each polls the carrier.
+  /// A tone on kControlChannel makes the visits frequent until then, because each polls the
+  /// carrier.
   RadioInstant polling_until_{};
   std::array<Jam, 2> jams_;
 };

@@ -205,7 +205,8 @@ void Initiator::repeat_strobe() {
 void Initiator::send_strobe() {
   const auto nonce = static_cast<std::uint8_t>(context_.phy.draw_random_bits());
   const std::size_t frame_count = request_->frames.size() - result_.acknowledged_count;
-  context_.send_short_frame(encode_strobe(*request_, frame_count, nonce, data_channel_), control_channel_);
+  context_.send_short_frame(encode_strobe(*request_, frame_count, nonce, data_channel_),
+                            control_channel_);
   set_timer(draw_next_strobe_time());
 }
 
@@ -216,15 +217,16 @@ void Initiator::repeat_broadcast_strobe() {
     send_next_frame();
   } else if (get_countdown() < context_.profile.get_min_countdown()) {
     set_timer(phase_end_);
-  } else if (has_second_channel_ && get_countdown() <= get_strobe_duration(other_channel) + context_.profile.get_max_strobe_period()) {
+  } else if (has_second_channel_ &&
+             get_countdown() <=
+                 get_strobe_duration(other_channel) + context_.profile.get_max_strobe_period()) {
     has_second_channel_ = false;
     control_channel_ = other_channel;
     context_.set_attempt_channel(control_channel_);
     set_timer(context_.phy.get_ready_time());
-  } else if (hopper_.is_avoided(control_channel_)) {
-    // The carrier stays busy here, but not at the receivers outside the jam.
-    send_broadcast_strobe();
-  } else if (const std::optional<RadioInstant> deferral = find_repeat_deferral()) {
+  } else if (const std::optional<RadioInstant> deferral = find_repeat_deferral();
+             deferral && !hopper_.is_avoided(control_channel_)) {
+    // A jammed carrier is ignored, because it is clear at the receivers outside the jam.
     wide_gap_count_ = kWideGapCount;
     // Unicast strobes go first. The frames on the air extend the receivers' samples meanwhile.
     set_timer(std::min(draw_repeat_time(*deferral + draw_slots(1, 3)), phase_end_));
@@ -291,7 +293,8 @@ void Initiator::retry_frame() {
 void Initiator::start_fallback() {
   result_.failed_channel = std::exchange(data_channel_, request_->fallback_channel);
   // If the link is at fault and not the channel, the next transmissions fail too, and count.
-  result_.transmission_count = static_cast<std::uint8_t>(result_.transmission_count - try_count_ + 1);
+  result_.transmission_count =
+      static_cast<std::uint8_t>(result_.transmission_count - try_count_ + 1);
   end_commitment();
   phase_ = Phase::kStrobing;
   // A receiver that has queued no frame listens for one more strobe period.

@@ -51,7 +51,8 @@ void ToneDetector::start_check() {
 
 void ToneDetector::handle_timer(bool can_leave) {
   Phy& phy = context_.phy;
-  if (responder_.is_dwelling() || context_.get_control_channel() != channel_ || phy.get_time() < phy.get_ready_time() || !phy.is_carrier_busy()) {
+  if (responder_.is_dwelling() || context_.get_control_channel() != channel_ ||
+      phy.get_time() < phy.get_ready_time() || !phy.is_carrier_busy()) {
     remaining_check_count_ = 0;
   } else if (--remaining_check_count_ > 0) {
     schedule_check();

@@ -24,7 +24,8 @@ radio::LinkTable join_link_tables(const ScenarioRun& first_run, const Field& sec
   const Scenario& scenario = first_run.get_scenario();
   const Position origin = scenario.neighbor_network.value().origin;
   std::vector<Position> positions;
-  for (const FieldNode& node : first_run.get_field().get_nodes()) positions.push_back(node.position);
+  for (const FieldNode& node : first_run.get_field().get_nodes())
+    positions.push_back(node.position);
   for (const FieldNode& node : second_field.get_nodes())
     positions.push_back({origin.x_m + node.position.x_m, origin.y_m + node.position.y_m});
   // The same seed and indices give the links within the first network their usual levels.

@@ -15,7 +15,8 @@ bool needs_audit(ByteView bytes) {
 
 }  // namespace
 
-Region::Region(World& world, const radio::LinkTable& links, const radio::MediumOptions& options, RegionLayout layout)
+Region::Region(World& world, const radio::LinkTable& links, const radio::MediumOptions& options,
+               RegionLayout layout)
     : world_(world),
       layout_(std::move(layout)),
       is_whole_field_(layout_.own_count == links.get_node_count()),
@@ -182,7 +183,8 @@ void Region::add_tap(const radio::Tap& tap) {
 
 void Region::report_transmission(const radio::Transmission& transmission, const radio::Tap& tap) {
   submit_report([&tap, start_time = transmission.start_time,
-                 sender = layout_.nodes[transmission.sender] - layout_.first_index, channel = transmission.channel,
+                 sender = layout_.nodes[transmission.sender] - layout_.first_index,
+                 channel = transmission.channel,
                  bytes = FrameBuffer(transmission.bytes)](ScenarioTime /*time*/) {
     tap({start_time, sender, channel, bytes});
   });

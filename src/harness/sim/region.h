@@ -32,7 +32,8 @@ using LocalIndex = radio::NodeIndex;
 class Region final : private radio::MediumListener {
  public:
   /// `links` has the nodes of every network.
-  Region(World& world, const radio::LinkTable& links, const radio::MediumOptions& options, RegionLayout layout);
+  Region(World& world, const radio::LinkTable& links, const radio::MediumOptions& options,
+         RegionLayout layout);
   ~Region();
 
   // ---- For the region's nodes ----

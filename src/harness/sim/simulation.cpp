@@ -37,7 +37,8 @@ void apply_step_to_node(const Step& step, SimulatedNode& node) {
   }
 }
 
-Regions create_regions(World& world, NeighborNetwork* neighbor_network, const SimulationOptions& options) {
+Regions create_regions(World& world, NeighborNetwork* neighbor_network,
+                       const SimulationOptions& options) {
   const Field& field = world.run.get_field();
   const bool is_divided =
       field.get_node_count() >= options.min_divided_node_count && field.get_pumps().size() > 1;
@@ -57,7 +58,8 @@ Regions create_regions(World& world, NeighborNetwork* neighbor_network, const Si
 
 Simulation::Simulation(ScenarioRun& run, const SimulationOptions& options)
     : world_(run),
-      neighbor_network_(run.get_scenario().neighbor_network ? std::make_unique<NeighborNetwork>(run) : nullptr),
+      neighbor_network_(run.get_scenario().neighbor_network ? std::make_unique<NeighborNetwork>(run)
+                                                            : nullptr),
       regions_(create_regions(world_, neighbor_network_.get(), options)),
       nodes_(run.get_field().get_node_count()),
       recorder_(world_, regions_, nodes_, std::bind_front(&Simulation::visit_regions, this)),
@@ -206,7 +208,8 @@ void Simulation::deliver_reports() {
 
 void Simulation::visit_regions(const RegionFunction& function) {
   workers_.run_tasks([&](std::size_t task_index) {
-    if (task_index < regions_.size() && &regions_[task_index]->get_world() == &world_) function(*regions_[task_index]);
+    if (task_index < regions_.size() && &regions_[task_index]->get_world() == &world_)
+      function(*regions_[task_index]);
     return TaskStatus::kFinished;
   });
 }

@@ -110,13 +110,14 @@ struct Layout {
   }
   void visit_field(PeriodicSchedule& schedule) { visit_fields(schedule.anchor, schedule.interval); }
   void visit_field(ListenSettings& settings) {
-    visit_fields(settings.address, settings.network_tag, settings.continuous_until, settings.samples,
-                 settings.sample_window, settings.sample_extension, settings.base_interval,
-                 settings.load, settings.linger, settings.refused_flows,
+    visit_fields(settings.address, settings.network_tag, settings.continuous_until,
+                 settings.samples, settings.sample_window, settings.sample_extension,
+                 settings.base_interval, settings.load, settings.linger, settings.refused_flows,
                  settings.detect_tones_from, settings.visit_interval);
   }
   void visit_field(TransmitRequest& request) {
-    visit_fields(request.destination, request.channel, request.fallback_channel, request.prefers_alternate_control, request.flow, request.start,
+    visit_fields(request.destination, request.channel, request.fallback_channel,
+                 request.prefers_alternate_control, request.flow, request.start,
                  request.backoff_slot_count, request.max_backoff_slot_count,
                  request.max_attempt_count, request.strobe_duration, request.has_short_gaps,
                  request.attenuation_db, request.frames);
@@ -125,7 +126,8 @@ struct Layout {
   void visit_field(ReceiverReport& report) { visit_fields(report.sampled_at, report.load); }
   void visit_field(TransmitResult& result) {
     visit_fields(result.status, result.acknowledged_count, result.transmission_count,
-                 result.answered_at, result.receiver, result.was_channel_busy, result.used_alternate_control, result.failed_channel, result.interference_level);
+                 result.answered_at, result.receiver, result.was_channel_busy,
+                 result.used_alternate_control, result.failed_channel, result.interference_level);
   }
   void visit_field(QueuedFrame& frame) {
     visit_fields(frame.snr_db, frame.received_at, frame.bytes);
