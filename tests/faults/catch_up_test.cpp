@@ -106,6 +106,17 @@ TEST_P(CatchUpHeavyTest, EmptyDisksFetchALongHistoryAndTheThiefStaysOut) {
   mesh.expect_no_violation();
 }
 
+TEST(CatchUpDeadlineTest, ReportOfAHealIncludesTheFetchOfTheHistory) {
+  FaultScenario scenario(PowerMode::kLow, 4, 1);
+  scenario.history = {2000, 10};
+  scenario.add_event(1s, Action::kPartition, {NodeId{4}});
+  scenario.add_event(2s, Action::kRestart, {NodeId{4}}).disk = DiskMode::kEmpty;
+  scenario.add_event(20s, Action::kHeal);
+  scenario.duration = 50s;
+  const Outcome outcome = FaultMesh(scenario).expect_no_violation();
+  EXPECT_GT(outcome.report.at("rotations").at(0).at("adoption_s").at("max"), 0.1);
+}
+
 TEST(CatchUpDeadlineTest, LineHealsInTimeAfterManyLargeOrders) {
   constexpr std::uint32_t kOrderCount = 150;
   constexpr std::uint32_t kIdCount = 50;
