@@ -66,14 +66,14 @@ TEST(HardwareTest, ChargesControllerCostsAlsoWhenMemoized) {
   Hardware hardware(false);
   for (int round = 0; round < 2; ++round) {
     EXPECT_THAT(hardware.measure_costs(),
-                ElementsAre(28ms, 26ms, 26ms, 182us, 292us, 104us, 104us, 410us, 85ms, 0ms));
+                ElementsAre(28ms, 26ms, 26ms, 182us, 292us, 89us, 89us, 410us, 85ms, 0ms));
   }
 }
 
 TEST(HardwareTest, ChargesPumpCosts) {
   Hardware hardware(true);
   EXPECT_THAT(hardware.measure_costs(),
-              ElementsAre(1400us, 1300us, 1300us, 9us, 14us, 5us, 6us, 0ms, 0ms, 5ms));
+              ElementsAre(1400us, 1300us, 1300us, 9us, 14us, 5us, 4us, 0ms, 0ms, 5ms));
 }
 
 TEST(HardwareTest, ChargesFlashReadsOnlyInAHandler) {

@@ -27,6 +27,11 @@ configure_file(${library_root}/libsodium/builds/msvc/version.h include/sodium/ve
 set(mbedtls_sources aes.c ccm.c cipher.c cipher_wrap.c memory_buffer_alloc.c platform.c platform_util.c)
 list(TRANSFORM mbedtls_sources PREPEND ${library_root}/mbedtls/library/)
 
+# These run for every frame; see journal/forwarding-cost.md.
+set(hot_library_sources ${sodium_sources} ${mbedtls_sources})
+list(FILTER hot_library_sources INCLUDE REGEX "/(aes|ccm|cipher|blake2b-compress-ref|blake2b-ref)\\.c$")
+set_source_files_properties(${hot_library_sources} PROPERTIES COMPILE_OPTIONS -O3)
+
 add_library(crypto_libraries STATIC ${sodium_sources} ${mbedtls_sources})
 target_include_directories(crypto_libraries SYSTEM PUBLIC
   ${PROJECT_BINARY_DIR}/include ${sodium_root}/include ${sodium_root}/include/sodium

@@ -5,7 +5,6 @@
 // CCM only encrypts blocks, so library_stubs.cpp replaces decryption.
 #define MBEDTLS_AES_DECRYPT_ALT
 #define MBEDTLS_AES_SETKEY_DEC_ALT
-#define MBEDTLS_AES_FEWER_TABLES
 #define MBEDTLS_AES_ROM_TABLES
 #define MBEDTLS_CCM_C
 #define MBEDTLS_CIPHER_C

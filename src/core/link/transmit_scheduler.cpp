@@ -1,5 +1,7 @@
 #include "core/link/transmit_scheduler.h"
 
+#include <bit>
+
 namespace fieldmesh {
 namespace {
 
@@ -27,7 +29,9 @@ constexpr unsigned kResponseWeight = 200;
 
 void TransmitScheduler::add_source(FrameSource& source, TrafficClass traffic_class,
                                    Readiness required) {
-  entries_.push_back({&source, traffic_class, required});
+  static_assert(kMaxSourceCount <= 32);
+  class_masks_[to_underlying(traffic_class)] |= 1U << entries_.size();
+  entries_.push_back({&source, required});
 }
 
 Instant TransmitScheduler::start_next_transmission(Readiness readiness) {
@@ -50,25 +54,22 @@ Instant TransmitScheduler::start_next_transmission(Readiness readiness) {
   return earliest;
 }
 
-Instant TransmitScheduler::get_deadline(const Entry& entry, TrafficClass traffic_class) const {
-  if (entry.traffic_class == traffic_class) return entry.source->get_transmit_deadline();
-  const bool has_frame = traffic_class == TrafficClass::kBackground &&
-                         entry.traffic_class == TrafficClass::kControl &&
-                         entry.source->has_background_frame();
-  return has_frame ? background_at_ : kNever;
-}
-
 FrameSource* TransmitScheduler::choose_source(TrafficClass traffic_class, Readiness readiness,
                                               Instant now, Instant& earliest) {
+  const bool is_background = traffic_class == TrafficClass::kBackground;
   std::uint8_t& next_index = next_indexes_[to_underlying(traffic_class)];
-  std::uint8_t index = next_index;
-  for (std::size_t count = entries_.size(); count > 0; --count) {
-    if (index == entries_.size()) index = 0;
-    const Entry& entry = entries_[index++];
-    if (readiness < entry.required) continue;
-    earliest = std::min(earliest, get_deadline(entry, traffic_class));
-    if (earliest > now) continue;
-    if (traffic_class != TrafficClass::kKey) next_index = index;
+  const std::uint32_t mask =
+      class_masks_[to_underlying(is_background ? TrafficClass::kControl : traffic_class)];
+  // The sources of the class take turns, from `next_index` on.
+  for (std::uint32_t bits = std::rotr(mask, next_index); bits != 0; bits &= bits - 1) {
+    const unsigned index = (static_cast<unsigned>(std::countr_zero(bits)) + next_index) % 32;
+    const Entry& entry = entries_[index];
+    if (readiness < entry.required || (is_background && !entry.source->has_background_frame()))
+      continue;
+    const Instant deadline = is_background ? background_at_ : entry.source->get_transmit_deadline();
+    if (deadline < earliest) earliest = deadline;
+    if (deadline > now) continue;
+    if (traffic_class != TrafficClass::kKey) next_index = static_cast<std::uint8_t>(index + 1);
     return entry.source;
   }
   return nullptr;

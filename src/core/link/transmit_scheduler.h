@@ -100,11 +100,9 @@ class TransmitScheduler {
 
   struct Entry {
     FrameSource* source = nullptr;
-    TrafficClass traffic_class{};
     Readiness required{};
   };
 
-  Instant get_deadline(const Entry& entry, TrafficClass traffic_class) const;
   /// Returns the next source of the class that is due, or else null after lowering `earliest`.
   FrameSource* choose_source(TrafficClass traffic_class, Readiness readiness, Instant now,
                              Instant& earliest);
@@ -116,6 +114,8 @@ class TransmitScheduler {
   Instant background_at_{};
   /// For each class, the index after that of the source which sent last.
   std::array<std::uint8_t, 4> next_indexes_{};
+  /// For each class, a bit for each of its entries.
+  std::array<std::uint32_t, 4> class_masks_{};
   ChannelMeter channel_;
   DensityMeter density_;
   StaticVector<Entry, kMaxSourceCount> entries_;

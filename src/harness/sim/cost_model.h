@@ -17,8 +17,8 @@ using CpuTime = std::chrono::nanoseconds;
 
 inline constexpr CpuTime kSignatureCheckCost = 28ms;
 inline constexpr CpuTime kX25519Cost = 26ms;
-inline constexpr CpuTime kAeadBaseCost = 44us;
-inline constexpr CpuTime kAesBlockCost = 20us;
+inline constexpr CpuTime kAeadBaseCost = 38us;
+inline constexpr CpuTime kAesBlockCost = 17us;
 inline constexpr CpuTime kHashBaseCost = 72us;
 inline constexpr CpuTime kHashBlockCost = 110us;
 // One call of each method of Node, without its cryptography and flash operations.
