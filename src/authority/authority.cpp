@@ -70,6 +70,13 @@ Result<SignedOrder> Authority::sign_assignments(const AssignmentMap& table,
   return sign_order(listed_ids, ledger_.get_assignments());
 }
 
+Result<SignedOrder> Authority::sign_standbys(const StandbyMap& standbys) {
+  FIELDMESH_TRY_ASSIGN(
+      const NodeIdSet listed_ids,
+      ledger_.record_assignments(ledger_.get_assignments().table, {}, {}, standbys));
+  return sign_order(listed_ids, ledger_.get_assignments());
+}
+
 Result<SignedOrder> Authority::sign_rotation(std::optional<std::uint32_t> rotation_count) {
   FIELDMESH_TRY(ledger_.record_rotation(rotation_count.value_or(ledger_.get_rotation_count() + 1)));
   return sign_order({});
@@ -92,7 +99,7 @@ Result<std::vector<SignedOrder>> Authority::sign_cumulative_orders(
     return orders;
   }
   const AssignmentRecord& assignments = ledger_.get_assignments();
-  FIELDMESH_TRY(check_order_size(assignments.table, assignments.order_ids));
+  FIELDMESH_TRY(check_order_size(assignments.table, assignments.standbys, assignments.order_ids));
   for (const LiveOrder& live_order : ledger_.get_live_orders()) {
     // A live order that was recovered from overlapping orders may exceed kMaxOrderIdCount.
     for (NodeIdSet remaining_ids = live_order.ids; !remaining_ids.empty();) {
@@ -138,7 +145,8 @@ PrivateKey Authority::derive_private_key(NodeId id) const {
 SignedOrder Authority::sign_order(const NodeIdSet& ids, const AssignmentRecord& assignments) const {
   SignedOrder order{.ids = {ids.begin(), ids.end()},
                     .rotation_count = ledger_.get_rotation_count()};
-  const std::vector<std::uint32_t> table_words = encode_table_words(assignments.table);
+  const std::vector<std::uint32_t> table_words =
+      encode_table_words(assignments.table, assignments.standbys);
   OrderContents contents{.rotation_count = order.rotation_count,
                          .ids = order.ids,
                          .table_version = assignments.version,

@@ -53,6 +53,8 @@ class Authority final : private RootSigner {
   [[nodiscard]] Result<SignedOrder> sign_assignments(const AssignmentMap& table,
                                                      std::span<const NodeId> revoked_ids = {},
                                                      const NodeIdSet& redundant_ids = {});
+  /// Replaces the standbys of the assignment table, and keeps its moves.
+  [[nodiscard]] Result<SignedOrder> sign_standbys(const StandbyMap& standbys);
   /// Raises the rotation count to `rotation_count`, by default by one.
   [[nodiscard]] Result<SignedOrder> sign_rotation(std::optional<std::uint32_t> rotation_count = {});
   /// As sign_rotation(), but also lists every revoked id and assignment, and so replaces all

@@ -53,7 +53,8 @@ Json encode_record(const AssignmentRecord& record) {
           {"previous_tables", previous_tables},
           {"base_version", record.history.base_version},
           {"change_versions", record.history.change_versions},
-          {"ancestor_hashes", record.history.ancestry.hashes}};
+          {"ancestor_hashes", record.history.ancestry.hashes},
+          {"standbys", encode_standbys(record.standbys)}};
 }
 
 AssignmentRecord convert_record(const Json& json) {
@@ -64,6 +65,7 @@ AssignmentRecord convert_record(const Json& json) {
   record.history = {json.value("base_version", record.version),
                     json.value("change_versions", record.history.change_versions),
                     {json.value("ancestor_hashes", record.history.ancestry.hashes)}};
+  record.standbys = parse_standbys(json.value("standbys", Json::array()));
   return record;
 }
 

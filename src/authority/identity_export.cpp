@@ -39,7 +39,9 @@ Result<std::vector<Identity>> prepare_identities(const fs::path& directory,
                                                  const ProgressCallback& report_progress) {
   std::vector<Identity> identities;
   for (std::size_t index = 0; index < ids.size(); ++index) {
-    const Identity identity = authority.derive_identity(*registry.find_site(ids[index]));
+    Identity identity = authority.derive_identity(*registry.find_site(ids[index]));
+    if (const Site* const pump = registry.find_site(identity.pump_id))
+      identity.standbys = to_standbys(pump->standby_ids);
     const fs::path path = directory / get_identity_file_name(identity);
     FIELDMESH_TRY_ASSIGN(const bool is_needed, is_write_needed(path, identity));
     if (is_needed) identities.push_back(identity);

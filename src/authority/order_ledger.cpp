@@ -46,8 +46,9 @@ bool is_covered_by(const LiveOrder& order, const NodeIdSet& ids) {
 
 }  // namespace
 
-Result<> check_order_size(const AssignmentMap& table, const NodeIdSet& ids) {
-  const std::size_t word_count = ids.size() + encode_table_words(table).size();
+Result<> check_order_size(const AssignmentMap& table, const StandbyMap& standbys,
+                          const NodeIdSet& ids) {
+  const std::size_t word_count = ids.size() + encode_table_words(table, standbys).size();
   if (word_count <= OrderLayout::kMaxWordCount) return {};
   return make_input_error(
       "an order with {} moves and {} revoked ids exceeds the size limit by {} ids; move whole "
@@ -74,10 +75,11 @@ OrderLedger::OrderLedger(std::uint32_t rotation_count, const std::vector<NodeIdS
 
 std::size_t OrderLedger::count_table_bytes() const {
   if (assignments_.version == 0) return 0;
-  return count_stored_bytes(OrderLayout(assignments_.order_ids.size() +
-                                            encode_table_words(assignments_.table).size() +
-                                            assignments_.history.encode_words().size(),
-                                        OrderLayout::kMaxHeaderBytes));
+  return count_stored_bytes(
+      OrderLayout(assignments_.order_ids.size() +
+                      encode_table_words(assignments_.table, assignments_.standbys).size() +
+                      assignments_.history.encode_words().size(),
+                  OrderLayout::kMaxHeaderBytes));
 }
 
 std::size_t OrderLedger::count_remaining_ids() const {
@@ -171,7 +173,8 @@ void OrderLedger::insert_live_order(const LiveOrder& order) {
 }
 
 Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, const NodeIdSet& ids,
-                                                  const NodeIdSet& redundant_ids) {
+                                                  const NodeIdSet& redundant_ids,
+                                                  const std::optional<StandbyMap>& standbys) {
   OrderLedger next = *this;
   // Every later table repeats these ids, so the order covers no multi-chunk order that it overlaps.
   NodeIdSet recorded_ids = ids;
@@ -185,13 +188,16 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, co
   }
   listed_ids.insert(ids.begin(), ids.end());
   listed_ids.insert(assignments_.order_ids.begin(), assignments_.order_ids.end());
-  FIELDMESH_TRY(check_order_size(table, listed_ids));
-  if (table != assignments_.table || assignments_.skipped_version_count != 0) {
+  const StandbyMap next_standbys = standbys.value_or(assignments_.standbys);
+  FIELDMESH_TRY(check_order_size(table, next_standbys, listed_ids));
+  if (table != assignments_.table || next_standbys != assignments_.standbys ||
+      assignments_.skipped_version_count != 0) {
     const std::uint32_t version = assignments_.version + assignments_.skipped_version_count + 1;
     if (version > UINT16_MAX || rotation_count_ > get_max_rotation_count(version)) {
       return make_input_error("assignment version {} exceeds the range of epochs", version);
     }
-    next.assignments_ = {.table = table, .version = static_cast<std::uint16_t>(version)};
+    next.assignments_ = {
+        .table = table, .version = static_cast<std::uint16_t>(version), .standbys = next_standbys};
     std::vector<AssignmentMap>& tables = next.assignments_.previous_tables;
     tables = assignments_.previous_tables;
     if (tables.size() == kMaxPreviousTableCount) tables.erase(tables.begin());
@@ -204,7 +210,7 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, co
     }
     history.ancestry = assignments_.history.ancestry;
     // No node needs version 0, which has no table.
-    history.ancestry.record_table(assignments_.table,
+    history.ancestry.record_table(assignments_.table, assignments_.standbys,
                                   version - std::max<std::uint16_t>(assignments_.version, 1));
     if (next.token_index_ == token_index_) next.advance_token_index();
   }
@@ -244,7 +250,7 @@ Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
 
 bool OrderLedger::fits_in_one_order() const {
   return revoked_ids_.size() <= kMaxOrderIdCount &&
-         check_order_size(assignments_.table, revoked_ids_).has_value();
+         check_order_size(assignments_.table, assignments_.standbys, revoked_ids_).has_value();
 }
 
 Result<> OrderLedger::record_cumulative_order() {
@@ -289,7 +295,8 @@ void OrderLedger::merge_order(const OrderHead& head, ByteView order) {
       .table = read_assignments(stored),
       .version = head.table_id.version,
       .order_ids = std::move(ids),
-      .history = {.base_version = head.table_id.version, .ancestry = read_ancestry(stored)}};
+      .history = {.base_version = head.table_id.version, .ancestry = read_ancestry(stored)},
+      .standbys = read_standbys(stored)};
 }
 
 void OrderLedger::drop_diverged_table(AssignmentTableId table_in_force) {

@@ -31,6 +31,8 @@ struct AssignmentRecord {
   /// The last tables before it, oldest first, so that its order can be signed again or withdrawn.
   std::vector<AssignmentMap> previous_tables;
   AssignmentHistory history;
+  /// Every later table repeats them.
+  StandbyMap standbys;
 };
 
 /// A revocation that no later order covers.
@@ -42,8 +44,9 @@ struct LiveOrder {
   bool is_withdrawn = false;
 };
 
-/// Fails unless one order holds both `table` and `ids`.
-[[nodiscard]] Result<> check_order_size(const AssignmentMap& table, const NodeIdSet& ids);
+/// Fails unless one order holds `table`, `standbys` and `ids`.
+[[nodiscard]] Result<> check_order_size(const AssignmentMap& table, const StandbyMap& standbys,
+                                        const NodeIdSet& ids);
 
 class OrderLedger {
  public:
@@ -79,9 +82,10 @@ class OrderLedger {
   /// Changes nothing on an error, or if all of `ids` are already revoked.
   [[nodiscard]] Result<NodeIdSet> record_revocation(const NodeIdSet& ids);
   /// As record_revocation(), for an order that also carries `table`. `ids` may be empty.
-  [[nodiscard]] Result<NodeIdSet> record_assignments(const AssignmentMap& table,
-                                                     const NodeIdSet& ids,
-                                                     const NodeIdSet& redundant_ids = {});
+  /// Without `standbys`, those of the last table stay.
+  [[nodiscard]] Result<NodeIdSet> record_assignments(
+      const AssignmentMap& table, const NodeIdSet& ids, const NodeIdSet& redundant_ids = {},
+      const std::optional<StandbyMap>& standbys = {});
   /// Forgets the revocation of `id`, so that no later order repeats it.
   [[nodiscard]] Result<> withdraw_revocation(NodeId id);
   /// Forgets the last table, so that later orders build on the one before, which must be known.

@@ -5,6 +5,7 @@
 
 #include "core/limits.h"
 #include "host/field_center.h"
+#include "host/standby_map.h"
 #include "host/text.h"
 
 namespace fieldmesh {
@@ -70,6 +71,12 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
     project_geo_positions(std::move(sites));
   }
   rebuild_indices();
+
+  // An installed identity cannot gain standbys, so only a new pump gets them here.
+  StandbyMap standbys = choose_standbys(sites_, revoked_ids_);
+  for (Site& site : std::span(sites_).subspan(previous_sites.size())) {
+    if (site.role == Role::kPump) site.standby_ids = standbys[site.id];
+  }
 
   changes.added_count = sites_.size() - previous_sites.size();
   for (const NodeId id : changes.active_ids) {

@@ -33,7 +33,7 @@ std::string escape_payload(ByteView payload) {
 }
 
 std::string describe_message(std::uint64_t cursor, const InboxMessage& message) {
-  constexpr std::array kKindLabels{"", " (valve)", " (unordered)"};
+  constexpr std::array kKindLabels{"", " (valve)", " (unordered)", " (standby)"};
   return fmt::format("{} from {}{}: {}", cursor, message.source,
                      kKindLabels.at(to_underlying(message.kind)), escape_payload(message.payload));
 }

@@ -61,6 +61,8 @@ Result<> describe_order(ByteView order, const TrustAnchor& anchor, Json& json) {
   if (head->table_id.version != 0) {
     json["assignment_version"] = head->table_id.version;
     json["assignments"] = encode_assignments(read_assignments(StoredOrder(*head, order)));
+    if (const StandbyMap standbys = read_standbys(StoredOrder(*head, order)); !standbys.empty())
+      json["standbys"] = encode_standbys(standbys);
   }
   json["revoked_ids"] = Json::array();
   for (const NodeId id : list_order_ids({*head, order})) {
@@ -87,6 +89,7 @@ Result<> describe_identity(ByteView payload, const TrustAnchor& anchor, Json& js
   FIELDMESH_TRY_ASSIGN(const Identity identity, parse_identity(payload));
   describe_certificate(identity.certificate, anchor, json);
   if (!identity.is_pump()) json["pump_id"] = identity.pump_id;
+  for (const NodeId id : identity.standbys) json["standby_ids"].push_back(id);
   json["root_key"] = encode_hex(identity.root_key);
   json["certificate"] =
       format_credential(CredentialKind::kCertificate, encode_certificate(identity.certificate));

@@ -1,10 +1,11 @@
-// fieldmesh revoke, move and rotate.
+// fieldmesh revoke, move, standby and rotate.
 
 #include <iostream>
 
 #include "authority/assignment_rules.h"
 #include "authority/device_selector.h"
 #include "authority/key_reuse.h"
+#include "authority/standby_rules.h"
 #include "cli/authority_options.h"
 #include "cli/commands.h"
 #include "cli/order_report.h"
@@ -28,6 +29,13 @@ struct SelectionOptions {
 struct MoveOptions : SelectionOptions {
   std::string pump;
   bool is_return = false;
+};
+
+struct StandbyOptions : SelectionOptions {
+  std::string pump;
+  std::vector<std::string> standbys;
+  bool is_none = false;
+  bool is_nearest = false;
 };
 
 struct RotateOptions {
@@ -79,6 +87,7 @@ Result<> issue_order(const SelectionOptions& options, AuthorityStore& store,
                               {"revoked_ids", intent.revoked_ids},
                               {"listed_ids", preview.listed_ids}};
   if (intent.table) json["assignments"] = encode_assignments(*intent.table);
+  if (intent.standbys) json["standbys"] = encode_standbys(*intent.standbys);
   if (options.is_dry_run) return report_dry_run(output, preview.text, json);
   FIELDMESH_TRY(confirm_order(state, preview.text, options.is_confirmed));
 
@@ -126,6 +135,55 @@ Result<> run_move(const MoveOptions& options, Output& output) {
     FIELDMESH_TRY_ASSIGN(intent.table, plan_move(registry, state.ledger, ids, pump_id));
   }
   return issue_order(options, store, registry, intent, output);
+}
+
+Result<> show_standbys(const StandbyOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  const AuthorityState& state = store.get_state();
+  const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+  StandbyMap standbys = list_standbys(registry, state.ledger);
+  const bool can_enable =
+      standbys.size() > 1 &&
+      std::ranges::any_of(standbys, [](const auto& entry) { return entry.second.empty(); });
+  if (!options.pump.empty()) {
+    FIELDMESH_TRY_ASSIGN(const NodeId pump_id,
+                         resolve_current_device(state, registry, {options.pump}));
+    if (!standbys.contains(pump_id))
+      return make_input_error("id {} is not an unrevoked pump", pump_id);
+    standbys = {{pump_id, standbys.at(pump_id)}};
+  }
+  output.print_result(
+      {{"standbys", encode_standbys(standbys)}},
+      fmt::format(
+          "Standbys of {} pump(s):\n{}{}", standbys.size(), format_standbys(registry, standbys),
+          can_enable ? "\n`fieldmesh standby --nearest` gives each pump its nearest others." : ""));
+  return {};
+}
+
+Result<> run_standby(const StandbyOptions& options, Output& output) {
+  if (options.standbys.empty() && !options.is_none && !options.is_nearest) {
+    if (options.order_file.empty()) return show_standbys(options, output);
+    return make_input_error("--output needs a change; pass --to PUMP, --none or --nearest");
+  }
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_current_store());
+  const AuthorityState& state = store.get_state();
+  const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+  StandbyMap standbys = choose_standbys(state.sites, state.ledger.get_revoked_ids());
+  if (standbys.empty()) return make_input_error("the authority has no unrevoked pump");
+  if (!options.pump.empty()) {
+    FIELDMESH_TRY_ASSIGN(const NodeId pump_id,
+                         resolve_current_device(state, registry, {options.pump}));
+    std::vector<NodeId> ids = options.is_nearest ? standbys[pump_id] : std::vector<NodeId>{};
+    for (const std::string& text : options.standbys) {
+      FIELDMESH_TRY_ASSIGN(ids.emplace_back(), resolve_current_device(state, registry, {text}));
+    }
+    FIELDMESH_TRY_ASSIGN(standbys, plan_standbys(registry, state.ledger, pump_id, ids));
+  } else if (options.is_none) {
+    standbys = list_standbys(registry, state.ledger);
+    for (auto& [pump_id, ids] : standbys) ids.clear();
+  }
+  return issue_order(options, store, registry,
+                     {.table = state.ledger.get_assignments().table, .standbys = standbys}, output);
 }
 
 Result<> run_rotate(const RotateOptions& options, Output& output) {
@@ -195,6 +253,25 @@ void add_move_command(CLI::App& parent) {
   add_selection_options(command, options);
 }
 
+void add_standby_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "standby", "Show each pump's standbys, or sign an order that changes them (offline)");
+  StandbyOptions& options = bind_action(command, run_standby);
+  CLI::Option* pump =
+      command.add_option("pump", options.pump, "Its id or site name (default: all pumps)");
+  CLI::Option* standbys = command.add_option("--to", options.standbys, "Its one or two standbys")
+                              ->type_name("PUMP")
+                              ->needs(pump);
+  CLI::Option* nearest =
+      command.add_flag("--nearest", options.is_nearest, "Choose the two nearest pumps")
+          ->excludes(standbys);
+  command.add_flag("--none", options.is_none, "Turn failover off")->excludes(standbys, nearest);
+  command.add_flag("-n,--dry-run", options.is_dry_run, "Show the order and sign nothing");
+  command.add_flag("-y,--yes", options.is_confirmed, "Do not ask for confirmation");
+  add_order_file_option(command, options.order_file);
+  options.authority.add_options(command);
+}
+
 void add_rotate_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand(
       "rotate", "Sign an order for a new network key, revoking nothing (offline)");
@@ -216,6 +293,7 @@ void add_rotate_command(CLI::App& parent) {
 void add_order_commands(CLI::App& parent) {
   add_revoke_command(parent);
   add_move_command(parent);
+  add_standby_command(parent);
   add_rotate_command(parent);
 }
 

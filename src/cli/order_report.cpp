@@ -72,17 +72,33 @@ std::string format_preview(const SiteRegistry& registry, const OrderLedger& ledg
         "withdraw ID`.");
   }
   if (intent.table) list_assignments(registry, table, *intent.table, lines);
+  if (intent.standbys)
+    lines.push_back("The order sets these standbys:\n" +
+                    format_standbys(registry, *intent.standbys));
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 
 }  // namespace
 
+std::string format_standbys(const SiteRegistry& registry, const StandbyMap& standbys) {
+  std::vector<std::string> lines;
+  for (const auto& [pump_id, ids] : standbys) {
+    std::vector<std::string> names;
+    for (const NodeId id : ids) names.push_back(name_device(registry, id));
+    if (names.empty()) names.emplace_back("none");
+    lines.push_back(
+        fmt::format("  {}: {}", name_device(registry, pump_id), fmt::join(names, ", ")));
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
 Result<OrderPreview> preview_order(const SiteRegistry& registry, const OrderLedger& ledger,
                                    const OrderIntent& intent) {
   OrderLedger copy = ledger;
-  FIELDMESH_TRY_ASSIGN(const NodeIdSet listed_ids,
-                       intent.table ? copy.record_assignments(*intent.table, intent.revoked_ids)
-                                    : copy.record_revocation(intent.revoked_ids));
+  FIELDMESH_TRY_ASSIGN(
+      const NodeIdSet listed_ids,
+      intent.table ? copy.record_assignments(*intent.table, intent.revoked_ids, {}, intent.standbys)
+                   : copy.record_revocation(intent.revoked_ids));
   return OrderPreview{format_preview(registry, ledger, intent, listed_ids), listed_ids};
 }
 
@@ -93,6 +109,7 @@ std::string preview_cumulative_order(const SiteRegistry& registry, const OrderLe
 }
 
 Result<SignedOrder> sign_intent(Authority& authority, const OrderIntent& intent) {
+  if (intent.standbys) return authority.sign_standbys(*intent.standbys);
   const std::vector<NodeId> ids(intent.revoked_ids.begin(), intent.revoked_ids.end());
   return intent.table ? authority.sign_assignments(*intent.table, ids, intent.redundant_ids)
                       : authority.sign_revocation(ids);

@@ -12,6 +12,8 @@ struct OrderIntent {
   std::optional<AssignmentMap> table;
   /// See list_redundant_ids().
   NodeIdSet redundant_ids;
+  /// Requires `table`. If empty, the order keeps the standbys of the last one.
+  std::optional<StandbyMap> standbys;
 };
 
 struct OrderPreview {
@@ -20,6 +22,9 @@ struct OrderPreview {
   /// Includes the ids that compaction repeats.
   NodeIdSet listed_ids;
 };
+
+/// Returns one line for each pump.
+std::string format_standbys(const SiteRegistry& registry, const StandbyMap& standbys);
 
 /// Fails if the order would exceed a limit.
 [[nodiscard]] Result<OrderPreview> preview_order(const SiteRegistry& registry,

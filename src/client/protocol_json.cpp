@@ -13,7 +13,7 @@ constexpr std::size_t kHexDigitCount = 16;
 
 /// Indexed by MessageState, MessageKind and the alternatives of EventDetail.
 constexpr std::array kStateNames{"unknown", "queued", "acknowledged", "failed", "unordered"};
-constexpr std::array kKindNames{"application", "valve", "unordered"};
+constexpr std::array kKindNames{"application", "valve", "unordered", "standby"};
 constexpr std::array kEventNames{"epoch", "retire", "revocation", "route", "settled", "gap"};
 static_assert(kEventNames.size() == std::variant_size_v<EventDetail>);
 

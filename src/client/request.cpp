@@ -23,6 +23,8 @@ const char* get_error_code(SendError error) {
       return "identity_cloned";
     case SendError::kInvalidValveCommand:
       return kBadRequest;
+    case SendError::kStandbyOnly:
+      return "standby_only";
     case SendError::kVersionConflict:
       return kVersionConflict;
     case SendError::kOutcomeUnknown:

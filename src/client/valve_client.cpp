@@ -162,7 +162,8 @@ Reply<void> ValveClient::check_controller(NodeId controller, const Json& request
   if (site != sites_.end() && site->pump_id == pump_id_) return {};
   const bool is_unlisted_status = site == sites_.end() && request.at("method") == "valve_status";
   if (is_unlisted_status && sites_.empty()) return {};
-  FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids, list_own_controllers());
+  FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids,
+                       list_own_controllers(/*has_standby_ids=*/true));
   if (own_ids.contains(controller) || (is_unlisted_status && has_history(controller)) ||
       is_retry(request))
     return {};
@@ -292,14 +293,15 @@ NodeId ValveClient::find_pump(const Site& site) const {
   return site.role == Role::kPump ? kNoNode : resolve_pump(assignments_, site.id, site.pump_id);
 }
 
-Reply<std::set<NodeId>> ValveClient::list_own_controllers() {
+Reply<std::set<NodeId>> ValveClient::list_own_controllers(bool has_standby_ids) {
   const auto send_request = [this](const Json& request) {
     return client_.call_method<Json>(timeout_, &NodeClient::send_request, request);
   };
   FIELDMESH_TRY_ASSIGN(const Json state, fetch_revocations(send_request));
   assignments_ = parse_assignments(state.at("assignments"));
   revoked_ids_ = state.at("revoked").get<std::set<NodeId>>();
-  FIELDMESH_TRY_ASSIGN(std::set<NodeId> ids, read_controller_pages({{"method", "controllers"}}));
+  const Json request{{"method", "controllers"}, {"standby", has_standby_ids}};
+  FIELDMESH_TRY_ASSIGN(std::set<NodeId> ids, read_controller_pages(request));
   for (const Site& site : sites_) {
     if (find_pump(site) == pump_id_ && !site.is_spare) ids.insert(site.id);
   }
@@ -337,7 +339,8 @@ bool ValveClient::has_history(NodeId controller) {
 
 Reply<Json> ValveClient::select_valves(const ValveGroup& group, bool is_open) {
   FIELDMESH_TRY_ASSIGN(const auto group_sites, select_group_sites(group, sites_));
-  FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids, list_own_controllers());
+  FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids,
+                       list_own_controllers(/*has_standby_ids=*/!is_open));
   // These cover an installed spare and an outdated site list. A failure must not prevent a close.
   auto foreign_ids = list_foreign_controllers().value_or(std::map<NodeId, NodeId>{});
   std::set<NodeId> unlisted_ids;
@@ -426,6 +429,7 @@ RequestError ValveClient::describe_foreign_controller(NodeId controller, const S
       "unknown_controller",
       site != nullptr && site->role == Role::kController
           ? fmt::format("controller {} belongs to pump {}, not to pump {}; if that pump is dead, "
+                        "a standby can close its valve after about a minute; for other commands, "
                         "see `fieldmesh move`",
                         controller, find_pump(*site), pump_id_)
           : fmt::format("pump {} has never heard from controller {}, and no sites.json assigns it",

@@ -46,8 +46,9 @@ class ValveClient {
   Reply<Json> make_member_request(Json request) const;
   /// Returns the pump that the site list and `assignments_` give `site`; kNoNode for a pump's site.
   NodeId find_pump(const Site& site) const;
-  /// Also loads `assignments_` and `revoked_ids_`.
-  Reply<std::set<NodeId>> list_own_controllers();
+  /// Also loads `assignments_` and `revoked_ids_`. `has_standby_ids` adds the controllers that
+  /// report to this pump as their standby.
+  Reply<std::set<NodeId>> list_own_controllers(bool has_standby_ids);
   /// Maps each controller that another pump has heard to that pump.
   Reply<std::map<NodeId, NodeId>> list_foreign_controllers();
   /// True if the pump has stored a command with the id of `request`.

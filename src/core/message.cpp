@@ -23,6 +23,9 @@ std::string_view describe_send_error(SendError error) {
              "take effect, at most once";
     case SendError::kInvalidValveCommand:
       return "a valve command needs an expiry, and an open also a duration, from 1 s to 24 h";
+    case SendError::kStandbyOnly:
+      return "this pump is only a standby for the controller, so it can send it nothing but a "
+             "close";
     case SendError::kVersionConflict:
       return "the valve has had another command or a restart since if_version was read, so this "
              "request has no effect; read its status before you send a new one";

@@ -46,6 +46,9 @@ enum class MessageKind : std::uint8_t {
   /// Only in a pump's inbox: an application message that may have been sent before earlier ones in
   /// the inbox. See docs/transport.md#unordered-readings.
   kUnordered = 2,
+  /// Only in a pump's inbox: an application message that it has stored as a standby. The
+  /// controller's owner gets it too. See docs/transport.md#failover.
+  kStandby = 3,
 };
 
 using Payload = ByteBuffer<kMaxPayloadBytes>;
@@ -77,6 +80,7 @@ enum class SendError : std::uint8_t {
   /// The write failed and could not be undone, so a later boot may find the message and deliver it.
   kOutcomeUnknown,
   kVersionConflict,
+  kStandbyOnly,
 };
 
 std::string_view describe_send_error(SendError error);

@@ -21,7 +21,8 @@ bool has_new_revocation(const RevocationLog& log, const StoredOrder& order) {
 /// order without a history does not say which it has ended.
 bool is_in_force(const OrderHead& head, const StoredOrder& order, const AssignmentMap& table,
                  const AssignmentMap& current_table) {
-  const bool has_history = head.table_word_count > encode_table_words(table).size();
+  const bool has_history =
+      head.table_word_count > encode_table_words(table, read_standbys(order)).size();
   const auto may_be_ended = [&](const auto& entry) {
     return has_history && !table.contains(entry.first) &&
            order.may_have_moved_since(head.table_id.version - 1, entry.first, entry.first);
@@ -63,10 +64,11 @@ RevocationLog::Result submit_checked_order(NodeHost& host, ByteView order) {
   const bool may_end_unknown_move =
       ancestry.is_too_short_for(current->get_table_id(), head->table_id.version) &&
       !std::ranges::includes(table, current_table);
+  const bool is_different =
+      table != current_table || read_standbys(submitted) != read_standbys(*current);
   const bool is_conflict =
-      table != current_table &&
-      (head->table_id.version == current_version || may_end_unknown_move ||
-       ancestry.has_diverged_from(current->get_table_id(), head->table_id.version));
+      is_different && (head->table_id.version == current_version || may_end_unknown_move ||
+                       ancestry.has_diverged_from(current->get_table_id(), head->table_id.version));
   const std::string advice =
       (may_end_unknown_move ? describe_unverified_moves(table, current_table) : "") +
       std::string(kOutdatedAuthorityAdvice);

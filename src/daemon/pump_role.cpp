@@ -95,11 +95,13 @@ class PumpRole final : public NodeRole {
   Json list_controllers(Request& request) const {
     const NodeId after = request.take_optional<NodeId>("after").value_or(kNoNode);
     const auto max_silence = request.take_optional<std::chrono::seconds>("heard_within_s");
+    const bool has_standby_ids = request.take_optional<bool>("standby").value_or(false);
     request.reject_unknown_fields();
     std::set<NodeId> ids;
     for (const ControllerStatus& controller : node_.list_controllers()) {
       const auto silence = std::chrono::abs(station::get_system_time() - controller.last_seen_at);
-      if (!controller.is_moved_away && (!max_silence || silence < *max_silence))
+      if ((!controller.is_moved_away || (has_standby_ids && controller.is_on_standby)) &&
+          (!max_silence || silence < *max_silence))
         ids.insert(controller.id);
     }
     try {

@@ -41,6 +41,7 @@ void History::record_delivery(ScenarioTime time, NodeIndex node, const InboxMess
   append_event({.time = time,
                 .type = EventType::kDeliver,
                 .is_unordered = message.kind == MessageKind::kUnordered,
+                .is_standby = message.kind == MessageKind::kStandby,
                 .node = node,
                 .peer = message.source,
                 .value = number,

@@ -33,9 +33,11 @@ struct HistoryEvent {
   EventType type{};
   TrafficKind kind{};
   /// kSend: the node stopped before it answered.
-  bool is_unconfirmed = false;
+  bool is_unconfirmed : 1 = false;
   /// kDeliver and kAck: the destination stored the message as MessageKind::kUnordered.
-  bool is_unordered = false;
+  bool is_unordered : 1 = false;
+  /// kDeliver: the destination stored the message as MessageKind::kStandby.
+  bool is_standby : 1 = false;
   NodeIndex node = 0;
   /// The destination, or the source of a kDeliver.
   NodeId peer{};

@@ -126,15 +126,15 @@ FieldSettings read_generated_field(const TomlValue& table) {
 
 FieldSettings read_field(const TomlValue& table, const std::filesystem::path& directory) {
   if (const auto value = table.find_member("roster")) {
-    table.check_keys({"roster"});
+    table.check_keys({"roster", "standby"});
     return make_listed_field(*value, read_roster_nodes(*value, directory));
   }
   if (const auto value = table.find_member("nodes")) {
-    table.check_keys({"nodes"});
+    table.check_keys({"nodes", "standby"});
     return make_listed_field(*value, read_inline_nodes(*value));
   }
   table.check_keys({"node_count", "pump_count", "width_m", "height_m", "layout", "holes",
-                    "pump_positions", "roster", "nodes"});
+                    "pump_positions", "roster", "nodes", "standby"});
   return read_generated_field(table);
 }
 
@@ -332,6 +332,8 @@ Scenario read_scenario(const TomlValue& root, const std::filesystem::path& path)
     std::ranges::stable_sort(scenario.events, {}, &ScenarioEvent::time);
   }
   scenario.field = read_field(root.get_member("field"), path.parent_path());
+  if (const auto value = root.get_member("field").find_member("standby"))
+    scenario.field.has_standbys = value->read_boolean();
   return scenario;
 }
 

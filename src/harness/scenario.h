@@ -152,6 +152,8 @@ struct FieldSettings {
   std::vector<Circle> holes;
   /// If empty, the pumps are on an even grid.
   std::vector<Position> pump_positions;
+  /// Each pump has the standbys that `fieldmesh provision` would give it.
+  bool has_standbys = true;
 };
 
 struct TrafficSettings {

@@ -17,6 +17,15 @@ Authority create_authority(std::uint64_t seed) {
   return Authority(entropy);
 }
 
+StandbyMap choose_field_standbys(const Field& field) {
+  std::map<NodeId, std::optional<SitePosition>> positions;
+  for (const NodeIndex pump : field.get_pumps()) {
+    const FieldNode& node = field.get_node(pump);
+    positions[node.id] = SitePosition{node.position.x_m, node.position.y_m};
+  }
+  return choose_standbys(positions);
+}
+
 Result<> check_message_count(const Scenario& scenario) {
   const TrafficSettings& traffic = scenario.traffic;
   const double rate = traffic.commands_per_s * double(scenario.field.pump_count) +
@@ -53,6 +62,7 @@ Result<std::unique_ptr<ScenarioRun>> ScenarioRun::create(Scenario scenario) {
 ScenarioRun::ScenarioRun(Scenario scenario, std::vector<FieldNode> nodes)
     : scenario_(std::move(scenario)),
       field_(std::move(nodes), scenario_.range_m, scenario_.signal_seed.value_or(scenario_.seed)),
+      standbys_(scenario_.field.has_standbys ? choose_field_standbys(field_) : StandbyMap{}),
       workload_(scenario_, field_),
       history_(field_, past_),
       authority_(create_authority(scenario_.seed)) {}
@@ -80,7 +90,14 @@ Result<> ScenarioRun::check_events() {
 Identity ScenarioRun::issue_identity(NodeIndex node) const {
   SeededEntropy entropy(create_random(scenario_.seed, RandomStream::kIdentity).derive_stream(node));
   const FieldNode& entry = field_.get_node(node);
-  return authority_.issue_identity(entropy, entry.id, entry.role, entry.pump_id);
+  Identity identity = authority_.issue_identity(entropy, entry.id, entry.role, entry.pump_id);
+  identity.standbys = get_standbys(node);
+  return identity;
+}
+
+Standbys ScenarioRun::get_standbys(NodeIndex node) const {
+  const auto entry = standbys_.find(field_.get_node(node).pump_id);
+  return entry == standbys_.end() ? Standbys{} : to_standbys(entry->second);
 }
 
 ScenarioTime ScenarioRun::get_next_step_time() const {

@@ -37,6 +37,8 @@ class ScenarioRun {
   Workload& get_workload() { return workload_; }
   History& get_history() { return history_; }
   const History& get_history() const { return history_; }
+  /// Those in the identity of `node`.
+  Standbys get_standbys(NodeIndex node) const;
   /// A pure function of the seed and the node, which costs one signature. Thread-safe.
   Identity issue_identity(NodeIndex node) const;
 
@@ -66,6 +68,7 @@ class ScenarioRun {
   std::chrono::steady_clock::time_point created_at_ = std::chrono::steady_clock::now();
   Scenario scenario_;
   Field field_;
+  StandbyMap standbys_;
   Workload workload_;
   PastRevocations past_;
   History history_;

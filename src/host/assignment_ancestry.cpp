@@ -12,10 +12,12 @@ constexpr std::uint32_t kAncestryGroupId = 1;
 
 }  // namespace
 
-void TableAncestry::record_table(const AssignmentMap& table, std::uint32_t version_count) {
+void TableAncestry::record_table(const AssignmentMap& table, const StandbyMap& standbys,
+                                 std::uint32_t version_count) {
   HostCrypto crypto;
-  hashes.insert(hashes.end(), version_count,
-                compute_table_hash(crypto, encode_table_words(table)) & kAncestorHashMask);
+  hashes.insert(
+      hashes.end(), version_count,
+      compute_table_hash(crypto, encode_table_words(table, standbys)) & kAncestorHashMask);
   while (hashes.size() > kMaxAncestorCount) hashes.erase(hashes.begin());
 }
 

@@ -2,7 +2,7 @@
 // table that is in force, which a copy of the authority may not.
 #pragma once
 
-#include "host/assignment_map.h"
+#include "host/standby_map.h"
 
 namespace fieldmesh {
 
@@ -10,8 +10,9 @@ struct TableAncestry {
   /// The low 24 bits of the table's hash at each of the last versions, oldest first.
   std::vector<std::uint32_t> hashes;
 
-  /// Records that `table` was the signer's at the next `version_count` versions.
-  void record_table(const AssignmentMap& table, std::uint32_t version_count);
+  /// Records that `table` and `standbys` were the signer's at the next `version_count` versions.
+  void record_table(const AssignmentMap& table, const StandbyMap& standbys,
+                    std::uint32_t version_count);
   /// True if this ancestry of a table of `version` reaches back to the version of `other`, and
   /// lacks that table.
   bool has_diverged_from(AssignmentTableId other, std::uint16_t version) const;

@@ -69,6 +69,8 @@ struct Site {
   std::vector<NodeId> former_pump_ids;
   /// The device is revoked, and the roster no longer has the site. Its block does not wait for it.
   bool is_retired = false;
+  /// Pumps only: the standbys in the identities of its controllers. An order can override them.
+  std::vector<NodeId> standby_ids;
 
   bool operator==(const Site&) const = default;
 };

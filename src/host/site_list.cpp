@@ -69,7 +69,8 @@ Site read_site(const auto& json) {
             .is_spare = json.value("spare", false),
             .revoked_count_at_issue = json.value("revoked_count", std::uint16_t{0}),
             .former_pump_ids = read_node_ids(json, "former_pump_ids"),
-            .is_retired = json.value("retired", false)};
+            .is_retired = json.value("retired", false),
+            .standby_ids = read_node_ids(json, "standby_ids")};
   read_positions(json, site);
   if (json.contains("pump_id")) site.pump_id = convert_node_id(json.at("pump_id"));
   for (const auto& former : list_elements(json, "former_sites")) {
@@ -101,6 +102,7 @@ void to_json(Json& json, const Site& site) {
   write_positions(site, json);
   if (site.pump_id != kNoNode) json["pump_id"] = site.pump_id;
   if (!site.former_pump_ids.empty()) json["former_pump_ids"] = site.former_pump_ids;
+  if (!site.standby_ids.empty()) json["standby_ids"] = site.standby_ids;
   if (!site.replaced_ids.empty()) json["replaced_ids"] = site.replaced_ids;
   if (site.public_key) json["public_key"] = encode_hex(*site.public_key);
   if (!site.block.empty()) json["block"] = site.block;

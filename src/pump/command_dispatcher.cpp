@@ -45,7 +45,7 @@ void CommandDispatcher::restore_commands(const PumpStore& store) {
 tl::expected<MessageId, SendError> CommandDispatcher::stage_message(NodeId destination,
                                                                     ByteView payload,
                                                                     std::string_view request_id) {
-  if (const auto checked = check_destination(destination, payload); !checked)
+  if (const auto checked = check_destination(destination, payload, /*is_close=*/false); !checked)
     return tl::unexpected(checked.error());
   if (is_queue_full(destination, MessageKind::kApplication))
     return tl::unexpected(SendError::kOutboxFull);
@@ -59,9 +59,9 @@ tl::expected<MessageId, SendError> CommandDispatcher::stage_message(NodeId desti
 tl::expected<MessageId, SendError> CommandDispatcher::stage_valve_command(
     NodeId destination, ValveCommand command, std::string_view request_id, OpenOrigin origin) {
   if (!command.is_valid()) return tl::unexpected(SendError::kInvalidValveCommand);
-  if (const auto checked = check_destination(destination, {}); !checked)
-    return tl::unexpected(checked.error());
   const bool is_open = command.action == ValveAction::kOpen;
+  if (const auto checked = check_destination(destination, {}, !is_open); !checked)
+    return tl::unexpected(checked.error());
   if (const PumpSession* session = find_session(destination);
       is_open && session && session->is_cloned()) {
     return tl::unexpected(SendError::kIdentityCloned);
@@ -157,9 +157,13 @@ ValveToken CommandDispatcher::make_valve_token() const {
 }
 
 tl::expected<void, SendError> CommandDispatcher::check_destination(NodeId destination,
-                                                                   ByteView payload) const {
+                                                                   ByteView payload,
+                                                                   bool is_close) const {
   if (const auto checked = context_.check_message(destination, payload); !checked) return checked;
-  if (policy_.is_moved_away(destination)) return tl::unexpected(SendError::kInvalidDestination);
+  if (!policy_.is_moved_away(destination)) return {};
+  const PumpSession* session = find_session(destination);
+  if (!session || !session->is_on_standby()) return tl::unexpected(SendError::kInvalidDestination);
+  if (!is_close) return tl::unexpected(SendError::kStandbyOnly);
   return {};
 }
 
@@ -259,7 +263,7 @@ void CommandDispatcher::send_due_commands() {
     const NodeId controller = schedule_.begin()->second;
     prepare_contact(controller);
     PumpSession& session = sessions_.at(controller);
-    if (policy_.is_unheard_foreign(controller)) session.handle_departure();
+    if (policy_.has_departed(controller)) session.handle_departure();
     session.get_valve().get_sender().withdraw_expired_opens();
     schedule_session(controller, send_next_segment(session));
   }
@@ -276,7 +280,9 @@ Instant CommandDispatcher::send_next_segment(PumpSession& session) {
   const bool is_request_due =
       valve.get_request_deadline() <= now && (has_all_access || !valve.get_sender().is_open_next());
   const bool is_message_due = has_all_access && session.get_sender().get_deadline() <= now;
-  if ((is_request_due || is_message_due) && !session.has_session()) {
+  const bool is_standby_close_due =
+      is_request_due && session.is_on_standby() && valve.get_sender().has_queued_close();
+  if ((is_request_due || is_message_due) && !session.has_session() && !is_standby_close_due) {
     std::ignore = context_.network.send_segment(controller,
                                                 Bytes<1>{to_underlying(SegmentType::kSolicitation)},
                                                 SegmentPriority::kExpedited);

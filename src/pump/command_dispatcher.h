@@ -36,8 +36,9 @@ enum class CommandAccess : std::uint8_t { kCloses, kAll };
 /// The decisions that depend on the pump's assignments and on its quarantine.
 struct CommandPolicy {
   std::function<bool(NodeId)> is_moved_away;
-  /// True if an unheard controller has turned out to be revoked or another pump's.
-  std::function<bool(NodeId)> is_unheard_foreign;
+  /// True if the controller has left without a change of the state: an unheard one has turned out
+  /// to be revoked or another pump's, or one has stopped reporting to this standby.
+  std::function<bool(NodeId)> has_departed;
   std::function<CommandAccess(NodeId)> get_access;
   /// Called before a message is staged.
   std::function<void()> prepare_message;
@@ -99,7 +100,8 @@ class CommandDispatcher {
   PumpSession& get_or_create_session(NodeId controller);
   PumpSession* find_session(NodeId controller) const;
   [[nodiscard]] tl::expected<void, SendError> check_destination(NodeId destination,
-                                                                ByteView payload) const;
+                                                                ByteView payload,
+                                                                bool is_close) const;
   /// Commits the batch if it has a valve command or a cancel for `destination`.
   void commit_valve_requests(NodeId destination);
   /// Commits the staged commands if they may be what fills the queue.

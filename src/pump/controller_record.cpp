@@ -33,7 +33,7 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
       .write_u32(to_underlying(record.disk_generation))
       .write_bytes(encode_valve_observation(record.valve))
       .write_u8(pack_flags({record.has_session, record.is_valve_in_doubt, record.is_doubt_from_boot,
-                            record.is_secondary}));
+                            record.is_secondary, record.is_standby}));
   record.clones.write_state(bytes);
   return {id, {bytes.begin(), bytes.end()}};
 }
@@ -55,8 +55,9 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
       .cloned_at = read_pump_time(reader),
       .disk_generation = DiskGeneration{reader.read_u32()},
       .valve = read_valve_observation(reader)};
-  unpack_flags(reader.read_u8(), {&record.has_session, &record.is_valve_in_doubt,
-                                  &record.is_doubt_from_boot, &record.is_secondary});
+  unpack_flags(reader.read_u8(),
+               {&record.has_session, &record.is_valve_in_doubt, &record.is_doubt_from_boot,
+                &record.is_secondary, &record.is_standby});
   record.clones.read_state(reader);
   if (version != kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +

@@ -7,6 +7,7 @@
 #include "core/transport/device_report.h"
 #include "core/transport/session_handshake.h"
 #include "pump/clone_detector.h"
+#include "pump/pump_limits.h"
 #include "pump/pump_store.h"
 #include "pump/reading_state.h"
 #include "pump/valve_observation.h"
@@ -45,6 +46,13 @@ struct ControllerRecord {
 
   /// No status has arrived in this session, so it may be a SecondarySession.
   bool is_secondary = false;
+  /// InventoryPage::is_standby of the latest page.
+  bool is_standby = false;
+
+  /// True while the controller reports to this pump as its standby.
+  bool is_on_standby(WallTime now) const {
+    return is_standby && std::chrono::abs(now - last_seen_at) < kMaxStandbySilence;
+  }
 };
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record);

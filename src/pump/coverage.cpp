@@ -73,6 +73,9 @@ CoverageInterval make_interval(const ReadingRange& range) {
     case RangeState::kUnordered:
       interval.state = CoverageState::kComplete;
       break;
+    case RangeState::kStandby:
+      interval.state = CoverageState::kStandby;
+      break;
     case RangeState::kPending:
     case RangeState::kQueued:
       interval.state = CoverageState::kPending;

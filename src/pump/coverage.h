@@ -8,7 +8,14 @@
 
 namespace fieldmesh {
 
-enum class CoverageState : std::uint8_t { kComplete, kPending, kElsewhere, kMissing, kUnverified };
+enum class CoverageState : std::uint8_t {
+  kComplete,
+  kPending,
+  kElsewhere,
+  kMissing,
+  kUnverified,
+  kStandby
+};
 enum class CoverageAlarm : std::uint8_t { kNone, kReadingsLost, kReadingsUnverified };
 
 /// A restart after which the sequence numbers do not continue raises no alarm up to this length.

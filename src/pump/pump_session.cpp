@@ -30,7 +30,7 @@ void PumpSession::update_ranges(bool is_owner) {
 }
 
 bool PumpSession::accepts_valve_query() const {
-  if (has_session()) return true;
+  if (has_session() || is_on_standby()) return true;
   // A session of this pump's own controller is not secondary, even if its first status was lost.
   return has_keys() && record_->report.provisioned_pump_id != kNoNode &&
          context_.revocations.resolve_pump(controller_, record_->report.provisioned_pump_id) ==
@@ -192,10 +192,12 @@ void PumpSession::handle_control(const UpHeader& header, ByteView payload,
   if (!control) return;
   if (control->report) record_report(*control->report, header.counter);
   if (control->status) {
-    record_->is_secondary = false;
+    record_->is_secondary = record_->is_standby = false;
     sender_.handle_status(*control->status, header.counter, *record_);
     writes_.stage_controller(controller_, *record_);
   }
+  if (control->page && control->page->number > record_->readings.request.page_number)
+    record_standby_role(*control);
   if (control->closed_valve_version)
     valve_.handle_closed_version(*control->closed_valve_version, header.counter, state.digest);
   if (control->page) return handle_page(*control->page, *control->clock);
@@ -209,8 +211,14 @@ void PumpSession::handle_valve_status(const UpHeader& header, ByteView payload,
                                       const RevocationState& state) {
   const auto status = parse_status_payload(payload);
   if (!status) return;
-  record_->is_secondary = false;
+  if (!record_->is_standby) record_->is_secondary = false;
   valve_.handle_status(*status, header.counter, state.digest);
+}
+
+void PumpSession::record_standby_role(const UpControl& control) {
+  const bool is_standby = control.page->is_standby;
+  // The owner may command the valve before and after each session with a standby.
+  if (std::exchange(record_->is_standby, is_standby) || is_standby) record_valve_doubt();
 }
 
 void PumpSession::handle_page(const InventoryPage& page, const ClockSample& clock) {

@@ -28,6 +28,14 @@ class PumpSession {
   const std::optional<ControllerRecord>& get_record() const { return record_; }
   /// True if get_record() has keys under which the controller takes commands.
   bool has_session() const { return has_keys() && !record_->is_secondary; }
+  /// True if the controller takes closes and queries from this pump, as its standby.
+  bool is_on_standby() const {
+    return has_keys() && record_->is_on_standby(context_.wall_clock.get_wall_time());
+  }
+  /// True if a message or an open is queued, which a standby cannot send.
+  bool has_owner_command() const {
+    return sender_.get_queued_count() > 0 || valve_.get_sender().has_queued_open();
+  }
   /// Starts a new DiskGeneration, and ends the stored session so that the controller learns of it.
   void handle_restore();
   /// As ReadingReceiver::handle_state_change(). After a failed read, the next page or boot does it.
@@ -101,6 +109,8 @@ class PumpSession {
   void record_contact(const UpHeader& header, const RevocationState& state);
   void handle_control(const UpHeader& header, ByteView payload, const RevocationState& state);
   void handle_valve_status(const UpHeader& header, ByteView payload, const RevocationState& state);
+  /// Takes InventoryPage::is_standby from `control`, whose page is new.
+  void record_standby_role(const UpControl& control);
   void handle_page(const InventoryPage& page, const ClockSample& clock);
   void handle_ping_reply(const UpHeader& header, ByteView payload);
   void record_report(const DeviceReport& report, std::uint16_t counter);

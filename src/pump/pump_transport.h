@@ -26,6 +26,8 @@ struct ControllerStatus {
   bool has_current_key = false;
   bool is_revoked = false;
   bool is_moved_away = false;
+  /// With `is_moved_away`: it reports to this pump as its standby.
+  bool is_on_standby = false;
   std::size_t queued_command_count = 0;
 };
 
@@ -109,6 +111,9 @@ class PumpTransport {
   CommandPolicy make_command_policy();
   [[nodiscard]] tl::expected<MessageId, SendError> commit_command(
       tl::expected<MessageId, SendError> staged_id);
+  bool is_on_standby(NodeId controller) const;
+  /// See CommandPolicy::has_departed.
+  bool has_departed(NodeId controller) const;
   bool has_queued_command(NodeId controller) const;
   /// See InventoryRequester. `controller` has a session.
   bool is_inventory_owed(NodeId controller) const;

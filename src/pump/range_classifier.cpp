@@ -87,12 +87,12 @@ bool RangeClassifier::reclassify_range(ReadingRange range, const ReadingRange& m
 bool RangeClassifier::add_listed_range(const ListedRange& entry) {
   ReadingRange listed =
       make_absent_range({entry.stream, entry.begin}, entry.end, entry.holder, true);
-  if (entry.is_queued) listed.state = RangeState::kQueued;
+  if (entry.is_queued || (is_owner_ && entry.is_standby)) listed.state = RangeState::kQueued;
   listed.first_sent_at = entry.first_sent_at;
   const std::vector<ReadingRange> known = table_.list_parts(entry.stream, entry.begin, entry.end);
   bool has_added = false;
   for (const ReadingRange& part : known) {
-    if (!part.is_stored()) has_added |= reclassify_range(part, listed);
+    if (!part.is_held()) has_added |= reclassify_range(part, listed);
   }
   for (const auto [begin, end] : subtract_ranges(entry.begin, entry.end, known)) {
     // A message of the running boot is none that an earlier inventory has called evicted.

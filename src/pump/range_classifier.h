@@ -24,6 +24,11 @@ class RangeClassifier {
 
   /// The owner also answers for the messages of a revoked or unknown `holder`.
   bool is_responsible(NodeId holder) const;
+  /// The same, or the owner can still fetch what a standby holds.
+  bool is_responsible(const InventoryEntry& entry) const {
+    return is_responsible(entry.holder) ||
+           (is_owner_ && entry.is_standby && entry.stream != kUnknownStream);
+  }
   /// Takes the entries of `page`. Returns true if the table has newly lacked a message that this
   /// pump has acknowledged.
   bool apply_page(const InventoryPage& page, std::span<const ListedRange> entries);

@@ -17,7 +17,7 @@ ReadingRange join_ranges(ReadingRange left, const ReadingRange& right) {
   left.end = right.end;
   left.last_sent_at = right.last_sent_at;
   // A further loss raises the alarm again.
-  if (!left.is_stored()) left.detected_at = std::max(left.detected_at, right.detected_at);
+  if (!left.is_held()) left.detected_at = std::max(left.detected_at, right.detected_at);
   return left;
 }
 

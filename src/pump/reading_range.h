@@ -21,8 +21,11 @@ enum class RangeState : std::uint8_t {
   kMissing = 4,
   /// Sequence numbers that an earlier release has accounted for. The stream is kUnknownStream.
   kMigrated = 5,
-  /// As kPending, but no pump has acknowledged them: an ordinary backlog.
+  /// As kPending, but no pump has acknowledged them, or only a standby: an ordinary backlog.
   kQueued = 6,
+  /// Committed on this disk as MessageKind::kStandby. If this pump becomes their owner, it fetches
+  /// them again.
+  kStandby = 7,
 };
 
 /// The messages of one stream series from `first` to just before `end`. The ranges of one series
@@ -43,6 +46,8 @@ struct ReadingRange {
 
   std::size_t get_count() const { return end - first.sequence; }
   bool is_stored() const { return state == RangeState::kStored || state == RangeState::kUnordered; }
+  /// True if this disk has the messages, of any kind.
+  bool is_held() const { return is_stored() || state == RangeState::kStandby; }
   bool is_awaited() const { return state == RangeState::kPending || state == RangeState::kQueued; }
   bool operator==(const ReadingRange&) const = default;
 };
@@ -51,7 +56,7 @@ struct ReadingRange {
 /// ControllerRecord::open_range.
 inline void apply_open_range(const ReadingRange& open_range, std::vector<ReadingRange>& ranges) {
   for (ReadingRange& range : ranges) {
-    if (range.first == open_range.first && range.is_stored() && range.end < open_range.end) {
+    if (range.first == open_range.first && range.is_held() && range.end < open_range.end) {
       range.end = open_range.end;
       range.last_sent_at = open_range.last_sent_at;
     }

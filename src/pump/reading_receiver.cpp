@@ -62,9 +62,8 @@ void ReadingReceiver::handle_page(const InventoryPage& page, const ClockSample& 
   }
   if (classifier.apply_page(page, entries)) writes_.stage_message_loss(controller_);
   for (const ListedRange& entry : entries) {
-    if (!classifier.is_responsible(entry.holder) ||
-        !(entry.stream == kUnknownStream ? claim_entry(entry)
-                                         : request_entry(entry, page.has_backlog))) {
+    if (!classifier.is_responsible(entry) ||
+        !(entry.stream == kUnknownStream ? claim_entry(entry) : request_entry(entry, page))) {
       continue;
     }
     is_running_boot_requested_ = entry.is_running_boot && request.expects_message();
@@ -74,34 +73,40 @@ void ReadingReceiver::handle_page(const InventoryPage& page, const ClockSample& 
   set_request(page.get_end(), {kUnknownStream, page.get_end()}, page.get_end(), false);
 }
 
-bool ReadingReceiver::request_entry(const ListedRange& entry, bool has_backlog) {
-  const bool needs_acknowledgement = entry.is_queued || entry.holder != context_.identity.get_id();
+bool ReadingReceiver::request_entry(const ListedRange& entry, const InventoryPage& page) {
+  const bool is_standby = entry.is_standby && page.is_secondary;
+  // An owner stores a standby's message again, so that its ordered readings are complete.
+  const auto is_present = is_standby ? &ReadingRange::is_held : &ReadingRange::is_stored;
+  const bool needs_acknowledgement = entry.is_queued || entry.is_standby != is_standby ||
+                                     entry.holder != context_.identity.get_id();
   const std::vector<ReadingRange> parts =
       load_table().list_parts(entry.stream, entry.begin, entry.end);
-  if (!parts.empty() && parts.front().is_stored()) {
-    const auto absent = std::ranges::find_if_not(parts, &ReadingRange::is_stored);
+  if (!parts.empty() && (parts.front().*is_present)()) {
+    const auto absent = std::ranges::find_if_not(parts, is_present);
     if (absent == parts.end() && !needs_acknowledgement) return false;
     // The next page begins with the rest, and so gives its send time.
     const SequenceNumber end = parts.front().end;
-    set_request(entry.begin, {entry.stream, end}, end, parts.front().state == RangeState::kStored);
+    set_request(entry.begin, {entry.stream, end}, end,
+                parts.front().state != RangeState::kUnordered);
     return true;
   }
-  if (has_backlog && !entry.is_queued && !is_ordered(entry)) {
+  if (page.has_backlog && !is_standby && !entry.is_queued && !is_ordered(entry)) {
     state_.request.rescan_begin = std::min(state_.request.rescan_begin, entry.begin);
     return false;
   }
   const auto later = load_table().list_parts(entry.stream, entry.begin, kNoEnd);
-  const auto stored = std::ranges::find_if(later, &ReadingRange::is_stored);
+  const auto stored = std::ranges::find_if(later, is_present);
   const SequenceNumber end = std::min(entry.is_open ? kNoEnd : entry.end,
                                       stored == later.end() ? kNoEnd : stored->first.sequence);
-  set_request(entry.begin, {entry.stream, entry.begin}, end, is_ordered(entry));
+  set_request(entry.begin, {entry.stream, entry.begin}, end, is_standby || is_ordered(entry));
+  state_.request.is_standby = is_standby;
   times_.start_range(entry);
   return true;
 }
 
 bool ReadingReceiver::claim_entry(const ListedRange& entry) {
   const auto is_absent = [&](const ReadingRange& range) {
-    return !range.is_stored() && range.state != RangeState::kMigrated &&
+    return !range.is_held() && range.state != RangeState::kMigrated &&
            clip_range(range, entry.begin, entry.end).get_count() > 0;
   };
   // Otherwise each later pump of the controller would report these messages as unverified.
@@ -145,6 +150,11 @@ void ReadingReceiver::store_message(const BufferedMessage& message) {
   RangeRequest& request = state_.request;
   const MessageId id = request.position;
   MessageKind kind = request.is_ordered ? MessageKind::kApplication : MessageKind::kUnordered;
+  RangeState state = request.is_ordered ? RangeState::kStored : RangeState::kUnordered;
+  if (request.is_standby) {
+    kind = MessageKind::kStandby;
+    state = RangeState::kStandby;
+  }
   // A valve report names its command, so its order does not matter.
   if (message.header.type == SegmentType::kUpValve) kind = MessageKind::kValve;
   const PumpTime now = context_.get_pump_time();
@@ -160,12 +170,15 @@ void ReadingReceiver::store_message(const BufferedMessage& message) {
                       .payload = message.payload,
                       .sent_at = sent_at};
   if (sent_at != PumpTime{}) stored.sent_error = state_.sent_error;
-  writes_.stage_message(stored);
+  const bool is_repeated_report =
+      kind == MessageKind::kValve &&
+      std::ranges::any_of(load_table().list_parts(id.stream, id.sequence, id.sequence + 1),
+                          &ReadingRange::is_held);
+  if (!is_repeated_report) writes_.stage_message(stored);
   request.position.sequence = id.sequence + 1;
-  load_table().append_message({controller_, id, request.position.sequence,
-                               request.is_ordered ? RangeState::kStored : RangeState::kUnordered,
+  load_table().append_message({controller_, id, request.position.sequence, state,
                                context_.identity.get_id(), sent_at, sent_at, now});
-  if (request.is_ordered) {
+  if (state == RangeState::kStored) {
     state_.last_ordered = id;
     state_.order_boot_id = record_.report.boot_id;
     state_.order_sequence = id.sequence;

@@ -45,7 +45,7 @@ class ReadingReceiver {
   RangeTable& load_table();
   /// Requests or acknowledges the first part of `entry` that needs either. Returns false if there
   /// is none, or if it is deferred. See InventoryPage::has_backlog.
-  bool request_entry(const ListedRange& entry, bool has_backlog);
+  bool request_entry(const ListedRange& entry, const InventoryPage& page);
   /// Takes an entry without a stream or a holder. Returns true if it has acknowledged it.
   bool claim_entry(const ListedRange& entry);
   /// True if `entry` was certainly sent after every ordered message on this disk.

@@ -60,6 +60,7 @@ class ValveSender {
   /// True if plan_request() is for an open that may yet run.
   bool is_open_next() const;
   bool has_queued_close() const;
+  bool has_queued_open() const { return std::ranges::any_of(queue_, &QueuedCommand::is_open); }
   /// True if the last command is a close that neither a version nor a request tag can stop.
   bool ends_with_certain_close() const;
 

@@ -124,8 +124,10 @@ void ValveSession::observe_valve(const ValveStatus& status, const StateDigest& s
     record_->is_valve_in_doubt = record_->is_doubt_from_boot = false;
   writes_.stage_controller(controller_, *record_);
   // A damaged page must not stop the commands, so a failed read only postpones the comparison.
-  bool is_compared = false;
-  if (!sender_.has_request()) try_store_access([&] { is_compared = compare_commands(status); });
+  // A standby does not know the owner's commands.
+  bool is_compared = record_->is_standby;
+  if (!is_compared && !sender_.has_request())
+    try_store_access([&] { is_compared = compare_commands(status); });
   is_query_needed_ = !is_compared || record_->is_valve_in_doubt || sender_.get_queued_count() > 0;
   if (!is_query_needed_) query_count_ = 0;
 }

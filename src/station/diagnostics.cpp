@@ -32,7 +32,9 @@ client::Json encode_device_report_json(const DeviceReport& report) {
   client::Json json{{"next_hop", report.uplink.neighbor},
                     {"route_cost", get_expected_transmissions(report.uplink)},
                     {"snr_db", report.uplink.snr_db}};
-  if (report.uplink.neighbor == kNoNode) std::ranges::fill(json, nullptr);
+  if (report.uplink.neighbor == kNoNode) {
+    for (client::Json& value : json) value = nullptr;
+  }
   json.update({{"outbox_count", report.queued_count},
                {"outbox_percent", report.outbox_percent},
                {"key_suspect",

@@ -9,8 +9,9 @@ namespace {
 void append_split_interval(CoverageInterval interval, const PrunedPrefixes& prefixes,
                            std::vector<StoredInterval>& intervals) {
   const auto entry = prefixes.find(get_series(interval.first.stream));
-  if (interval.state != CoverageState::kComplete || entry == prefixes.end() ||
-      entry->second.end <= interval.first.sequence) {
+  const bool is_held =
+      interval.state == CoverageState::kComplete || interval.state == CoverageState::kStandby;
+  if (!is_held || entry == prefixes.end() || entry->second.end <= interval.first.sequence) {
     intervals.push_back({interval});
     return;
   }

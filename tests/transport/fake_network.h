@@ -49,6 +49,7 @@ class FakePath {
 
   void send_datagram(const Datagram& datagram) {
     history.push_back(datagram);
+    if (is_isolated(datagram.origin) || is_isolated(datagram.destination)) return;
     if (settings.drop_filter && settings.drop_filter(datagram)) return;
     if (std::bernoulli_distribution(settings.loss_probability)(random_)) return;
     do {
@@ -58,12 +59,20 @@ class FakePath {
       in_flight.emplace(clock_.get_time() + settings.latency + extra_delay, datagram);
     } while (std::bernoulli_distribution(settings.duplicate_probability)(random_));
   }
+  bool is_isolated(NodeId id) const {
+    return unreachable_ids.contains(id) || silent_ids.contains(id);
+  }
   std::size_t count_segments(SegmentType type) const {
     return std::count_if(history.begin(), history.end(),
                          [&](const Datagram& datagram) { return datagram.has_type(type); });
   }
 
   PathSettings settings;
+  /// Their datagrams are dropped. Only `silent_ids` still have routes.
+  std::set<NodeId> unreachable_ids;
+  std::set<NodeId> silent_ids;
+  /// The result of Network::poll_witnesses() on each node.
+  Replicas witnesses;
   std::multimap<Instant, Datagram> in_flight;
   /// Everything sent, including what was dropped.
   std::vector<Datagram> history;
@@ -79,7 +88,9 @@ class FakeNetwork final : public Network {
  public:
   FakeNetwork(FakePath& path, NodeId own_id) : path_(path), own_id_(own_id) {}
 
-  bool is_reachable(NodeId /*destination*/) const override { return path_.settings.is_reachable; }
+  bool is_reachable(NodeId destination) const override {
+    return path_.settings.is_reachable && !path_.unreachable_ids.contains(destination);
+  }
   std::uint32_t get_route_cost(NodeId /*pump*/) const override { return path_.settings.route_cost; }
   void require_route(NodeId pump) override { required_pump_ids.insert(pump); }
   BootTag get_boot_tag(NodeId pump) const override { return path_.boot_tags[pump]; }
@@ -93,7 +104,9 @@ class FakeNetwork final : public Network {
     if (path_.settings.is_congested && priority == SegmentPriority::kDiscardable) return true;
     return send_datagram({own_id_, destination, false, Segment(segment), priority});
   }
-  Replicas poll_witnesses(std::span<const NodeId> /*ignored_ids*/) override { return {}; }
+  Replicas poll_witnesses(std::span<const NodeId> /*ignored_ids*/) override {
+    return path_.witnesses;
+  }
   void set_state_unconfirmed(bool /*is_unconfirmed*/) override {}
   bool is_state_unconfirmed() const override { return false; }
   StaticVector<NodeId, kRouteCapacity> list_reachable_pumps() const override {

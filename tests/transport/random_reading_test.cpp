@@ -14,8 +14,12 @@ class ReadingCampaign : HolderTestbed {
  public:
   explicit ReadingCampaign(std::uint64_t seed) : HolderTestbed(seed), backups_(pumps.size()) {}
 
-  void run_campaign(FaultSet fault_set) {
+  void run_campaign(FaultSet fault_set, bool has_standbys) {
     std::vector<Action> actions = make_actions();
+    if (has_standbys) {
+      enable_failover({pumps[1]->identity.get_id(), pumps[2]->identity.get_id()});
+      actions.emplace_back(FaultSet::kIntactDisks, [this] { isolate_pumps(); });
+    }
     std::erase_if(actions, [=](const Action& action) { return action.first > fault_set; });
     std::vector<double> weights(actions.size());
     // Half of the seeds have few kinds of fault, so that the conditional checks apply too.
@@ -24,6 +28,7 @@ class ReadingCampaign : HolderTestbed {
       weight = draw_index(zero_weight_count + 3) < 3 ? std::array{1, 1, 4}[draw_index(3)] : 0;
     weights[0] = 10;
     weights[1] = draw_index(3) == 0 ? 2 : 0;
+    if (has_standbys) weights.back() = 4;
     std::discrete_distribution<std::size_t> distribution(weights.begin(), weights.end());
     for (int step = 1; step <= 100 && !testing::Test::HasFailure(); ++step) {
       actions[distribution(environment.random)].second();
@@ -80,6 +85,17 @@ class ReadingCampaign : HolderTestbed {
     };
   }
 
+  /// Usually for long enough that the controller fails over.
+  void isolate_pumps() {
+    path.unreachable_ids.clear();
+    path.silent_ids.clear();
+    if (draw_index(3) == 0) return;
+    (draw_index(2) == 0 ? path.unreachable_ids : path.silent_ids).insert(current_pump_id);
+    if (draw_index(4) == 0) path.silent_ids.insert(draw_pump().identity.get_id());
+    send_readings(1);
+    run_for(1s * draw_index(200));
+  }
+
   void send_readings(std::size_t count) {
     while (count-- > 0) std::ignore = controller.send_message();
   }
@@ -102,8 +118,14 @@ class ReadingCampaign : HolderTestbed {
     const SequenceNumber first_queued =
         controller.transport->get_store().get_outbox_range().first_queued;
     for (const auto& [id, number] : controller.accepted) {
-      if (id.sequence >= first_queued) queued_at_a_move_.insert(number);
+      if (id.sequence >= first_queued || awaits_owner(id)) queued_at_a_move_.insert(number);
     }
+  }
+
+  /// True if only a standby has acknowledged the message.
+  bool awaits_owner(MessageId id) {
+    if (controller.identity.standbys.empty()) return false;
+    return controller.transport->get_ledger().find_interval(id.sequence).is_standby;
   }
 
   void move_to_pump(const Pump& destination) {
@@ -210,6 +232,7 @@ class ReadingCampaign : HolderTestbed {
 
   void stop_faults() {
     path.settings = {};
+    path.unreachable_ids = path.silent_ids = {};
     controller.disk.flash.inject_io_errors(0, 0);
     // A scheduled power loss ends here, and with it an order that the flash has refused.
     if (has_flash_fault_) controller.restart_node();
@@ -233,7 +256,7 @@ class ReadingCampaign : HolderTestbed {
     for (const Pump* node : pumps) {
       if (is_revoked(*node)) continue;
       for (const ReadingRange& range : read_ranges(*node)) {
-        if (!range.is_stored() && range.state != RangeState::kMissing) continue;
+        if (!range.is_held() && range.state != RangeState::kMissing) continue;
         for (std::size_t offset = 0; offset < range.get_count(); ++offset)
           accounted.insert(range.first.sequence + offset);
       }
@@ -261,7 +284,8 @@ class ReadingCampaign : HolderTestbed {
                                   [&](Pump* holder) {
                                     return (holder == node || is_revoked(*holder)) &&
                                            (holder->has_stored(number, MessageKind::kApplication) ||
-                                            holder->has_stored(number, MessageKind::kUnordered));
+                                            holder->has_stored(number, MessageKind::kUnordered) ||
+                                            holder->has_stored(number, MessageKind::kStandby));
                                   }))
               << "pump " << to_underlying(node->identity.get_id()) << " never had reading "
               << number;
@@ -284,6 +308,12 @@ class ReadingCampaign : HolderTestbed {
             << "reading " << number << " is on two pumps";
       }
     }
+    // check_progress() has shown that an owner has each of these that is still in the log.
+    for (const Pump* node : pumps) {
+      std::ranges::copy(node->read_numbers(MessageKind::kStandby),
+                        std::inserter(stored, stored.end()));
+      EXPECT_THAT(node->read_numbers(MessageKind::kUnordered), testing::IsEmpty());
+    }
     EXPECT_EQ(stored.size(), controller.accepted.size());
     for (const Pump* node : pumps) EXPECT_THAT(list_alarms(*node), testing::IsEmpty());
     EXPECT_THAT(controller.unordered, testing::IsEmpty());
@@ -303,13 +333,13 @@ std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-void run_seeds(std::uint64_t default_seed_count, FaultSet fault_set) {
+void run_seeds(std::uint64_t default_seed_count, FaultSet fault_set, bool has_standbys = false) {
   const std::uint64_t first_seed = read_setting("FIELDMESH_FIRST_SEED", 0);
   const std::uint64_t end_seed =
       first_seed + read_setting("FIELDMESH_SEED_COUNT", default_seed_count);
   for (std::uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("FIELDMESH_FIRST_SEED=" + std::to_string(seed));
-    ReadingCampaign(seed).run_campaign(fault_set);
+    ReadingCampaign(seed).run_campaign(fault_set, has_standbys);
   }
 }
 
@@ -322,6 +352,18 @@ TEST(RandomReadingTest, LossesAreExactIfTheControllersDiskIsIntact) {
 
 TEST(RandomReadingTest, KillsAndMovesCauseNoAlarmAndNoCopy) {
   run_seeds(30, FaultSet::kIntactDisks);
+}
+
+TEST(RandomReadingTest, InvariantsHoldUnderEveryFaultWithFailover) {
+  run_seeds(60, FaultSet::kAll, /*has_standbys=*/true);
+}
+
+TEST(RandomReadingTest, LossesAreExactWithFailover) {
+  run_seeds(30, FaultSet::kIntactController, /*has_standbys=*/true);
+}
+
+TEST(RandomReadingTest, FailoverCausesNoAlarmAndNoDisorder) {
+  run_seeds(30, FaultSet::kIntactDisks, /*has_standbys=*/true);
 }
 
 }  // namespace

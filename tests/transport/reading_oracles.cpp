@@ -9,11 +9,13 @@ using Controller = TestNode<ControllerTransport>;
 /// The stored messages by series and sequence number. A valve report has no number.
 using StoredMessages = std::map<MessageId, std::optional<MessageNumber>>;
 
-StoredMessages read_stored_messages(const Pump& pump) {
+/// Returns either the messages of MessageKind::kStandby or all others.
+StoredMessages read_stored_messages(const Pump& pump, bool is_standby = false) {
   StoredMessages messages;
   std::optional<MessageNumber> last_ordered;
   for (auto message = pump.transport->read_inbox({}); message;
        message = pump.transport->read_inbox(message->cursor)) {
+    if ((message->kind == MessageKind::kStandby) != is_standby) continue;
     std::optional<MessageNumber> number;
     if (message->kind != MessageKind::kValve) number = Reader(message->payload).read_u32();
     const MessageId key{get_series(message->id.stream), message->id.sequence};
@@ -104,13 +106,19 @@ void check_safety(const Pump& pump, const Controller& controller) {
   for (const auto& [id, number] : controller.accepted) accepted.push_back(number);
   std::ranges::sort(accepted);
   const std::vector<CoverageInterval> intervals = compute_coverage(read_ranges(pump));
+  StoredMessages held = read_stored_messages(pump, /*is_standby=*/true);
   for (const CoverageInterval& interval : intervals) {
     if (interval.state == CoverageState::kComplete)
       check_complete_interval(interval, stored, accepted);
+    if (interval.state == CoverageState::kStandby)
+      check_complete_interval(interval, held, accepted);
   }
   EXPECT_EQ(count_covered_messages(pump, CoverageState::kComplete), stored.size())
       << "R1: the complete intervals are not the stored messages";
-  check_missing_intervals(intervals, stored, controller);
+  held.insert(stored.begin(), stored.end());
+  EXPECT_EQ(count_covered_messages(pump, CoverageState::kStandby), held.size() - stored.size())
+      << "R1: the standby intervals are not the other messages";
+  check_missing_intervals(intervals, held, controller);
 }
 
 void check_progress(std::span<Pump* const> pumps, const Controller& controller) {
@@ -123,6 +131,7 @@ void check_progress(std::span<Pump* const> pumps, const Controller& controller) 
   }
   if (controller.revocations->is_revoked(kControllerId)) return;
   EXPECT_EQ(controller.transport->get_queued_count(), 0U) << "R5: messages are still queued";
+  EXPECT_EQ(controller.transport->get_standby_id(), kNoNode) << "R5: the failover has not ended";
   const MessageStore& log = controller.transport->get_store();
   for (const auto& [id, number] : controller.accepted) {
     if (stored.contains({get_series(id.stream), id.sequence}) ||

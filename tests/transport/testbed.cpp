@@ -3,15 +3,20 @@
 namespace fieldmesh::test {
 
 Testbed::Testbed(std::uint64_t seed) : environment(seed) {
-  controller.acknowledgement_check = [this](MessageNumber number, MessageKind kind) {
+  controller.acknowledgement_check = [this](NodeId pump_id, MessageNumber number,
+                                            MessageKind kind) {
+    const bool is_standby = pump_id == controller.transport->get_standby_id();
+    EXPECT_TRUE(is_standby || pump_id == controller.transport->get_pump_id());
     const auto has_stored = [&](auto* node) {
-      return node->identity.get_id() == controller.transport->get_pump_id() &&
-             node->has_stored(number, kind);
+      return node->identity.get_id() == pump_id &&
+             (node->has_stored(number, kind) ||
+              (is_standby && node->has_stored(number, MessageKind::kStandby)));
     };
     EXPECT_TRUE(std::ranges::any_of(list_pumps(), has_stored))
         << "R3: reading " << number << " is acknowledged, not stored";
   };
-  pump.acknowledgement_check = [this](MessageNumber number, MessageKind kind) {
+  pump.acknowledgement_check = [this](NodeId /*controller_id*/, MessageNumber number,
+                                      MessageKind kind) {
     EXPECT_TRUE(controller.has_stored(number, kind))
         << "command " << number << " is acknowledged, not stored";
   };
@@ -51,6 +56,12 @@ void Testbed::deliver_datagram(const Datagram& datagram) {
   for (auto* node : list_pumps()) {
     if (datagram.destination == node->identity.get_id()) node->handle_datagram(datagram);
   }
+}
+
+void Testbed::enable_failover(std::initializer_list<NodeId> pump_ids) {
+  controller.identity.standbys = Standbys(std::span(pump_ids));
+  path.witnesses.push_back(path.settings.uplink.neighbor);
+  controller.restart_node();
 }
 
 void Testbed::revoke_node(NodeId id) {

@@ -201,7 +201,7 @@ class TestNode final : public Clock, private Observer {
   std::set<MessageNumber> failed;
   std::size_t failed_write_count = 0;
   /// Called for each acknowledgement.
-  std::function<void(MessageNumber, MessageKind)> acknowledgement_check;
+  std::function<void(NodeId, MessageNumber, MessageKind)> acknowledgement_check;
   /// Called after each segment that the transport has handled.
   std::function<void()> segment_observer;
   /// The number of the first message of this boot.
@@ -221,7 +221,7 @@ class TestNode final : public Clock, private Observer {
         stored_.emplace(Reader(message->payload).read_u32(), message->kind);
     }
   }
-  void on_message_settled(NodeId /*destination*/, MessageId id, MessageState state) override {
+  void on_message_settled(NodeId destination, MessageId id, MessageState state) override {
     const auto entry = accepted.find(id);
     if (entry == accepted.end()) return;
     if (state == MessageState::kFailed) {
@@ -229,9 +229,9 @@ class TestNode final : public Clock, private Observer {
       return;
     }
     (state == MessageState::kUnordered ? unordered : acknowledged).insert(entry->second);
-    acknowledgement_check(entry->second, state == MessageState::kUnordered
-                                             ? MessageKind::kUnordered
-                                             : MessageKind::kApplication);
+    acknowledgement_check(
+        destination, entry->second,
+        state == MessageState::kUnordered ? MessageKind::kUnordered : MessageKind::kApplication);
   }
   void on_valve_changed(bool is_open) override {
     is_valve_open = is_open;
@@ -258,6 +258,8 @@ struct Testbed {
   void run_for(Duration duration);
   std::vector<TestNode<PumpTransport>*> list_pumps();
   void deliver_datagram(const Datagram& datagram);
+  /// Restarts the controller with `pump_ids` as the standbys in its identity.
+  void enable_failover(std::initializer_list<NodeId> pump_ids);
   /// Hands a new order for `id` to both nodes.
   void revoke_node(NodeId id);
 

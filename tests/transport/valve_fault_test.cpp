@@ -27,6 +27,15 @@ class ValveCampaign : Testbed {
     check_end_of_faults();
   }
 
+  /// Each pump is the other's standby. Returns the number of closes that a standby has applied.
+  std::size_t run_failover_campaign() {
+    enable_failover({kPumpId, kSecondPumpId});
+    run_random_actions(60);
+    check_end_of_faults();
+    return std::ranges::count_if(
+        standby_closes_, [](const ClientRequest* request) { return request->run_count > 0; });
+  }
+
   /// Ends with a close that a fault strands, which random actions seldom leave as the last command.
   void run_stranded_close_campaign() {
     run_random_actions(15);
@@ -51,7 +60,10 @@ class ValveCampaign : Testbed {
   using Action = std::pair<std::string_view, std::function<void()>>;
 
   void run_random_actions(int step_count) {
-    const std::vector<Action> actions = make_actions();
+    std::vector<Action> actions = make_actions();
+    const bool has_standbys = !controller.identity.standbys.empty();
+    if (has_standbys)
+      actions.emplace_back("toggle isolation of owner", [this] { toggle_isolation(); });
     std::vector<double> weights(actions.size());
     // With only a few kinds of fault, their rare combinations occur.
     const std::size_t enabled_percent = std::array{25, 50, 75}[draw_index(3)];
@@ -60,6 +72,7 @@ class ValveCampaign : Testbed {
     weights[0] = 12;
     weights[1] = weights[2] = 5;
     weights[3] = weights[4] = std::array{0, 1, 5}[draw_index(3)];
+    if (has_standbys) weights.back() = 4;
     std::discrete_distribution<std::size_t> distribution(weights.begin(), weights.end());
     for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
       const auto& [name, run_action] = actions[distribution(environment.random)];
@@ -108,6 +121,17 @@ class ValveCampaign : Testbed {
         {"change path", [this] { randomize_path(); }},
         {"replay", [this] { replay_datagrams(); }},
     };
+  }
+
+  /// Usually for long enough that the controller fails over.
+  void toggle_isolation() {
+    const NodeId owner_id = get_current_pump().identity.get_id();
+    const bool was_isolated = path.is_isolated(owner_id);
+    path.unreachable_ids = path.silent_ids = {};
+    if (was_isolated) return;
+    (draw_index(2) == 0 ? path.unreachable_ids : path.silent_ids).insert(owner_id);
+    std::ignore = resume_node(controller).send_message();
+    run_steps(40s + draw_duration(80s), 1s);
   }
 
   std::size_t draw_index(std::size_t count) { return environment.random() % count; }
@@ -180,6 +204,8 @@ class ValveCampaign : Testbed {
     const bool is_retry = request.first_number.has_value();
     oracle_.record_command(node, *id, request, is_stored, &node == &get_current_pump());
     last_command_id_ = *id;
+    if (node.identity.get_id() == controller.transport->get_standby_id() && !request.is_open())
+      standby_closes_.push_back(&request);
     const bool is_certain_close =
         !request.is_open() && !request.is_conditional() && !is_retry && request.run_count == 0;
     closing_pump_ = is_stored && is_certain_close ? &node : nullptr;
@@ -285,6 +311,7 @@ class ValveCampaign : Testbed {
   void stop_faults() {
     oracle_.start_trace_line() << "stop faults";
     path.settings = {};
+    path.unreachable_ids = path.silent_ids = {};
     // A flash without power would refuse the last delivery of the order.
     if (controller.disk.flash.has_lost_power()) controller.restart_node();
     resume_node(controller).disk.flash.inject_io_errors(0, 0);
@@ -303,8 +330,13 @@ class ValveCampaign : Testbed {
       run_for(step_duration);
       oracle_.check_commands();
       may_have_lost_order_ &= !has_last_order(controller);
-      for (PumpTestNode* node : list_pumps())
-        oracle_.check_position(*node, has_last_order(*node) && !may_have_lost_order_);
+      for (PumpTestNode* node : list_pumps()) {
+        // No order tells a standby that the owner has returned, so the same bound on age applies.
+        const bool may_be_standby =
+            !controller.identity.standbys.empty() && node != &get_current_pump();
+        oracle_.check_position(*node,
+                               has_last_order(*node) && !may_have_lost_order_ && !may_be_standby);
+      }
     }
   }
 
@@ -334,6 +366,7 @@ class ValveCampaign : Testbed {
   /// A deque keeps each at its address.
   std::deque<ClientRequest> requests_;
   ValveOracle oracle_{*this};
+  std::vector<const ClientRequest*> standby_closes_;
   ValveToken saved_token_;
   std::optional<MessageId> last_command_id_;
   /// Set if the last command is a stored close that nothing can stop.
@@ -362,6 +395,16 @@ TEST(ValveFaultTest, CloseSurvivesALostPumpDiskOrAMove) {
     campaign.run_stranded_close_campaign();
     ASSERT_FALSE(HasFailure()) << "seed " << seed << campaign.get_oracle().get_trace();
   }
+}
+
+TEST(ValveFaultTest, InvariantsHoldWithFailover) {
+  std::size_t standby_close_count = 0;
+  for (std::uint64_t seed = get_first_seed(); seed < get_first_seed() + kValveSeedCount; ++seed) {
+    ValveCampaign campaign(seed);
+    standby_close_count += campaign.run_failover_campaign();
+    ASSERT_FALSE(HasFailure()) << "seed " << seed << campaign.get_oracle().get_trace();
+  }
+  EXPECT_GT(standby_close_count, kValveSeedCount / 8);
 }
 
 TEST(ValveFaultTest, InvariantsHoldUnderRandomFaults) {

@@ -197,7 +197,8 @@ export async function fetchRecovery() {
  * @returns {Promise<import("./types").Reading[]>} Newest first.
  */
 export async function fetchLatestReadings(controllerId, limit) {
-  return (await fetchJson(`readings?site=${controllerId}&order=newest&limit=${limit}`)).readings;
+  const query = `site=${controllerId}&order=newest&limit=${limit}&standby=true`;
+  return (await fetchJson(`readings?${query}`)).readings;
 }
 
 /**

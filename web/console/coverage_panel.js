@@ -16,6 +16,7 @@ const STATES = {
   elsewhere: { label: "On another pump", tone: "neutral" },
   missing: { label: "Lost", tone: "critical" },
   unverified: { label: "Unverified", tone: "neutral" },
+  standby: { label: "Stored as a standby", tone: "ok" },
   pruned: { label: "Pruned", tone: "neutral" },
 };
 

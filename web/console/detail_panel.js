@@ -73,9 +73,10 @@ function renderReadings(readings) {
  * @param {import("./types").Controller} controller
  * @param {number} nowUs
  */
-function formatSummary({ id, state, last_seen_us, replaced_ids }, nowUs) {
+function formatSummary({ id, state, last_seen_us, replaced_ids, standby }, nowUs) {
   const parts = [`Id ${id}`, `last seen ${formatAge(last_seen_us, nowUs)}`];
   if (state === "revoked") parts.push("revoked");
+  if (standby) parts.push("reports here as its standby, which can only close the valve");
   if (replaced_ids.length > 0) parts.push(`replaces ${replaced_ids.join(", ")}`);
   return parts.join(" · ");
 }
@@ -168,6 +169,7 @@ export class DetailPanel {
     const controller = this.findController();
     getElement("valve-controls", HTMLFieldSetElement).disabled =
       !controller || controller.state === "revoked";
+    getElement("open-valve", HTMLButtonElement).disabled = Boolean(controller && controller.standby);
     const hadDeparted = this.hasDeparted;
     this.hasDeparted = !controller;
     if (this.hasDeparted !== hadDeparted) this.clearHistory();

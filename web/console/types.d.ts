@@ -43,6 +43,7 @@ export interface Controller extends Site {
   valve_state: ValveState;
   block: string;
   spare: boolean;
+  standby: boolean;
 }
 
 export interface ControllerTable {
@@ -177,7 +178,7 @@ export interface Period {
 }
 
 export interface CoverageInterval extends Period {
-  state: "complete" | "pending" | "elsewhere" | "missing" | "unverified" | "pruned";
+  state: "complete" | "pending" | "elsewhere" | "missing" | "unverified" | "standby" | "pruned";
   message_count: number | null;
   holder: number | null;
 }

@@ -12,6 +12,7 @@ struct ExportOptions {
   std::vector<std::string> directory_paths;
   std::optional<std::string> site_list_path;
   QueryParameters parameters;
+  bool includes_standby = false;
 };
 
 /// `reader` is a ReadingScan or a ReadingMerge.
@@ -57,7 +58,8 @@ void run_export(const ExportOptions& options, Output& output) {
     Database& database = databases.emplace_back(directory.open_readings());
     if (is_merge) database.execute_script("PRAGMA cache_size = 64");  // There may be hundreds.
   }
-  const ReadingQuery query = parse_reading_query(options.parameters, *sites, databases.front());
+  ReadingQuery query = parse_reading_query(options.parameters, *sites, databases.front());
+  query.includes_standby = is_merge || options.includes_standby;
   if (!is_merge) return write_csv(ReadingScan(databases.front(), *sites, query), *sites);
   write_csv(ReadingMerge(databases, *sites, query, ProgressBar("Merging")), *sites);
 }
@@ -76,6 +78,9 @@ void add_export_command(CLI::App& parent) {
   set_throwing_action(command, [options](Output& output) { run_export(*options, output); });
   command.get_option("--json")->group("");
   add_sites_option(command, options->site_list_path);
+  command.add_flag(
+      "--standby", options->includes_standby,
+      "Also the readings that this pump has taken as a standby; a merge always has them");
   const auto add_parameter =
       std::bind_front(add_query_option, std::ref(command), std::ref(options->parameters));
   add_parameter("site", "SITE", "Only this site: its name, or the id of any of its devices");

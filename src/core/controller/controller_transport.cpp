@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/epoch/standbys.h"
+
 namespace fieldmesh {
 
 ControllerTransport::ControllerTransport(const TransportContext& context, Flash& flash,
@@ -30,7 +32,7 @@ bool ControllerTransport::is_segment_early(ByteView segment) const {
 }
 
 void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {
-  if (origin != context_.pump_id) return former_pumps_.handle_segment(origin, segment);
+  if (origin != context_.pump_id) return handle_secondary_segment(origin, segment);
   if (is_revoked_) return;
   const SegmentType type = get_segment_type(segment);
   if (type == SegmentType::kHelloReply) return handle_reply(segment);
@@ -42,6 +44,13 @@ void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {
   // Without a session, this is a command under the session of an earlier boot.
   if (!session_.is_open()) return session_.expedite_segments();
   handle_session_segment(*header, segment);
+}
+
+void ControllerTransport::handle_secondary_segment(NodeId origin, ByteView segment) {
+  const ValveVersion version = valve_.get_version();
+  former_pumps_.handle_segment(origin, segment);
+  // A standby has closed the valve. A new session shows that to the owner before anything else.
+  if (valve_.get_version() != version && session_.is_open()) session_.close_session();
 }
 
 void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) {
@@ -71,6 +80,8 @@ void ControllerTransport::record_revoked_pumps() {
   record_if_revoked(context_.pump_id);
   // The loss of an assignment would move the controller back to one of these.
   record_if_revoked(context_.identity.pump_id);
+  for (const NodeId pump_id : context_.identity.standbys) record_if_revoked(pump_id);
+  for (const NodeId pump_id : standbys_) record_if_revoked(pump_id);
   for (const PumpInterval& interval : store_.get_pump_history())
     record_if_revoked(interval.pump_id);
 }
@@ -79,6 +90,7 @@ void ControllerTransport::apply_assignment() {
   if (context_.revocations.has_lost_orders()) return;  // The last move may be among them.
   const NodeId pump_id =
       context_.revocations.resolve_pump(context_.identity.get_id(), context_.identity.pump_id);
+  standbys_ = resolve_standbys(context_.revocations, context_.identity);
   const AssignmentTableId table = context_.revocations.get_state().assignments.get_table_in_force();
   // A table that the controller never held may have lent it to a pump that accepted a close.
   const bool has_missed_table = context_.revocations.may_have_missed_move(
@@ -97,6 +109,8 @@ void ControllerTransport::apply_assignment() {
   }
   context_.pump_id = pump_id;
   session_.reset_session();
+  failover_.reset_state();
+  former_pumps_.set_failover(false);
   valve_.abandon_opening();  // The previous pump may hold an undelivered close.
   // Thousands of controllers move at once, so they spread their handshakes as after a long outage.
   unreachable_since_ = context_.clock.get_time() - kMaxCongestedTimeout;
@@ -121,6 +135,7 @@ void ControllerTransport::run_timers() {
   if (outbox_.get_queued_count() > 0 || page_deferred_until_ <= context_.clock.get_time())
     page_deferred_until_.reset();
   check_pump_boot();
+  check_failover();
   while (get_send_deadline() <= context_.clock.get_time()) send_next_segment();
   former_pumps_.run_timers();
   maintain_store();
@@ -129,7 +144,8 @@ void ControllerTransport::run_timers() {
 Instant ControllerTransport::get_deadline() const {
   if (is_pump_reachable() == unreachable_since_.has_value()) return Instant{};
   return std::min({valve_.get_deadline(), exclusion_.get_deadline(), get_send_deadline(),
-                   former_pumps_.get_deadline(), next_maintenance_at_.value_or(kNever)});
+                   failover_.get_deadline(), former_pumps_.get_deadline(),
+                   next_maintenance_at_.value_or(kNever)});
 }
 
 tl::expected<MessageId, SendError> ControllerTransport::send_message(NodeId destination,
@@ -162,7 +178,24 @@ void ControllerTransport::track_reachability() {
   resume_at_ = now + context_.generate_delay(
                          std::min({outage / 4, get_spread_interval(context_), kMaxResumeSpread}));
   session_.schedule_hello();
+  failover_.handle_owner_change();
   sender_.handle_route_restored(outage);
+}
+
+void ControllerTransport::check_failover() {
+  const bool is_range_open = session_.is_open() && ranges_.is_range_open();
+  const bool is_idle = session_.is_open() && ranges_.is_idle();
+  failover_.update_state({.unreachable_since = unreachable_since_,
+                          .is_answer_due = !is_idle || outbox_.get_queued_count() > 0,
+                          .has_caught_up = is_range_open && outbox_.get_pump_position() >=
+                                                                outbox_.get_range().first_queued,
+                          .is_valve_open = valve_.get_close_time().has_value(),
+                          .answer_count = ranges_.get_answer_count(),
+                          .round_trip = ranges_.get_window().scale_interval({})});
+  former_pumps_.set_failover(failover_.is_failover_active());
+  if (failover_.is_failover_active()) page_deferred_until_.reset();
+  if (failover_.take_probe() && is_idle && is_range_open && !unreachable_since_)
+    session_.send_segment(SegmentType::kProbe, ranges_.get_head(), {});
 }
 
 void ControllerTransport::check_pump_boot() {
@@ -170,6 +203,7 @@ void ControllerTransport::check_pump_boot() {
   if (tag == BootTag{} || tag == pump_boot_tag_) return;
   // A restarted pump shows the valve as unknown until the next contact.
   if (std::exchange(pump_boot_tag_, tag) != BootTag{}) sender_.schedule_path_refresh();
+  failover_.handle_owner_change();
 }
 
 void ControllerTransport::check_exclusion() {
@@ -193,21 +227,24 @@ void ControllerTransport::maintain_store() {
 
 Instant ControllerTransport::get_send_deadline() const {
   if (page_deferred_until_) return *page_deferred_until_;
-  const bool is_expedited = session_.is_open() ? receiver_.is_status_due() || valve_.is_status_due()
+  const bool is_expedited = session_.is_open() ? receiver_.is_status_due() || is_valve_status_due()
                                                : session_.is_expedited();
   const Network& network = context_.network;
   if (unreachable_since_ ||
       !(is_expedited ? network.has_expedited_capacity() : network.has_segment_capacity()))
     return kNever;
-  if (!session_.is_open()) return std::max(session_.get_hello_deadline(), resume_at_);
-  if (is_keepalive_due() || valve_.is_status_due() || ping_timestamp_) return Instant{};
-  return std::max(sender_.get_deadline(), resume_at_);
+  const Instant earliest =
+      is_expedited ? resume_at_
+                   : std::max(resume_at_, failover_.get_retry_time(session_.get_last_send_time()));
+  if (!session_.is_open()) return std::max(session_.get_hello_deadline(), earliest);
+  if (is_keepalive_due() || is_valve_status_due() || ping_timestamp_) return Instant{};
+  return std::max(sender_.get_deadline(), earliest);
 }
 
 void ControllerTransport::send_next_segment() {
   if (!session_.is_open()) {
     session_.send_hello();
-  } else if (valve_.is_status_due()) {
+  } else if (is_valve_status_due()) {
     session_.send_segment(SegmentType::kValveStatus, {},
                           encode_status_payload(valve_.take_status()), SegmentPriority::kExpedited);
   } else if (receiver_.is_status_due() && !is_page_next()) {
@@ -240,6 +277,7 @@ void ControllerTransport::handle_reply(ByteView segment) {
   const bool has_yielded = session_.has_idle_hello_timed_out();
   const auto offer = session_.handle_reply(segment);
   if (!offer) return;
+  failover_.handle_owner_change();
   // The pump's lost disk may have held an undelivered close.
   if (std::exchange(pump_disk_generation_, offer->disk_generation) != offer->disk_generation)
     valve_.abandon_opening();
@@ -273,7 +311,10 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
   former_pumps_.confirm_state();
   if (header.has_message_id()) return receiver_.handle_message(header, id, *payload);
   if (header.type == SegmentType::kDownValve) {
-    if (const auto request = parse_valve_request(*payload)) valve_.handle_request(*request);
+    const ValveVersion version = valve_.get_version();
+    if (const auto request = parse_valve_request(*payload))
+      valve_.handle_request(context_.pump_id, *request);
+    if (valve_.get_version() != version) former_pumps_.handle_valve_change();
     return;
   }
 

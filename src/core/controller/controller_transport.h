@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/controller/command_receiver.h"
+#include "core/controller/failover_detector.h"
 #include "core/controller/outbox_sender.h"
 #include "core/controller/secondary_session.h"
 #include "core/transport/controller_session.h"
@@ -45,7 +46,10 @@ class ControllerTransport {
     former_pumps_.set_battery_percent(percent);
   }
   NodeId get_pump_id() const { return context_.pump_id; }
+  /// The standby that the controller reports to, or kNoNode.
+  NodeId get_standby_id() const { return outbox_.get_standby_id(); }
   const FlashMessageStore& get_store() const { return store_; }
+  const HolderLedger& get_ledger() const { return outbox_.get_ledger(); }
   const Valve& get_valve() const { return valve_; }
 
  private:
@@ -57,13 +61,16 @@ class ControllerTransport {
   bool is_pump_reachable() const;
   void track_reachability();
   void check_exclusion();
+  void check_failover();
   void check_pump_boot();
   void maintain_store();
   Instant get_send_deadline() const;
   bool is_keepalive_due() const { return receiver_.is_status_due() || reporter_.is_report_due(); }
+  bool is_valve_status_due() const { return valve_.is_status_due(context_.pump_id); }
   void send_next_segment();
   /// True if a page of the inventory can be sent now. It also carries the status.
   bool is_page_next() const;
+  void handle_secondary_segment(NodeId origin, ByteView segment);
   void handle_solicitation();
   void handle_reply(ByteView segment);
   void handle_session_segment(const DownHeader& header, ByteView segment);
@@ -78,7 +85,9 @@ class ControllerTransport {
   DeviceReporter reporter_;
   OutboxSender sender_;
   RangeSender& ranges_ = sender_.get_ranges();
-  SecondarySession former_pumps_{context_, store_, outbox_, reporter_};
+  Standbys standbys_;
+  FailoverDetector failover_{context_, standbys_};
+  SecondarySession former_pumps_{context_, store_, outbox_, reporter_, valve_, standbys_};
   /// DownHeader::timestamp of a ping that has not been answered.
   std::optional<std::uint32_t> ping_timestamp_;
   /// That of the last session of this boot.

@@ -204,7 +204,8 @@ void RangeSender::send_page(SegmentPriority priority) {
       entry.time.origin = session_.get_origin_bound();
   }
   // The pump may answer any copy, and an earlier one has listed less.
-  if (page.is_last && page.is_secondary) listed_end_ = std::min(listed_end_, page.get_end());
+  if (page.is_last && page.is_secondary && !page.is_standby)
+    listed_end_ = std::min(listed_end_, page.get_end());
   predict_request(page);
   page.accepts_receipt = page_accepts_receipt_;
   session_.send_segment(SegmentType::kUpControl, {}, encode_up_control(control), priority);
@@ -225,7 +226,9 @@ void RangeSender::predict_request(const InventoryPage& page) {
       return;
     }
     // The pump probably lacks these, and requests them first.
-    if (is_listed && context_.revocations.is_revoked(entry.holder)) return;
+    if (is_listed && !page.is_secondary &&
+        (entry.is_standby || context_.revocations.is_revoked(entry.holder)))
+      return;
     begin = entry.end;
   }
 }

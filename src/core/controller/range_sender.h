@@ -27,6 +27,8 @@ class RangeSender {
       : context_(context), session_(session), outbox_(outbox), source_(source), window_(context) {}
 
   void start_session(const ResumePoint& resume_point);
+  /// Lists the log again from its beginning, in the same session.
+  void restart_inventory() { start_page({}); }
   /// `echo` is the highest UpHeader::counter that the pump has seen.
   void handle_request(const RangeRequest& request, std::uint16_t echo);
   /// Returns false unless `receipt` is authentic.

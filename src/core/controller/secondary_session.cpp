@@ -9,12 +9,19 @@ namespace {
 /// answer.
 constexpr int kTimeoutFactor = 4;
 constexpr Duration kMinRetryInterval = 10s;
+constexpr Duration kWitnessPollInterval = 2s;
 
 }  // namespace
 
 SecondarySession::SecondarySession(const TransportContext& context, const FlashMessageStore& store,
-                                   Outbox& outbox, const DeviceReporter& reporter)
-    : context_(context), store_(store), outbox_(outbox), reporter_(reporter) {
+                                   Outbox& outbox, const DeviceReporter& reporter, Valve& valve,
+                                   const Standbys& standbys)
+    : context_(context),
+      store_(store),
+      outbox_(outbox),
+      reporter_(reporter),
+      valve_(valve),
+      standbys_(standbys) {
   context_.pump_id = kNoNode;
 }
 
@@ -31,17 +38,32 @@ void SecondarySession::handle_segment(NodeId origin, ByteView segment) {
   if (type == SegmentType::kReject) return session_.handle_reject(segment);
   if (type == SegmentType::kHelloReply) {
     // Only the whole inventory tells a former pump where its awaited messages have gone.
-    if (const auto offer = session_.handle_reply(segment))
-      ranges_.start_session({.id = offer->resume_point.id});
-    return;
+    const auto offer = session_.handle_reply(segment);
+    if (!offer) return;
+    // The boot may end before the owner returns, which could then date none of its messages.
+    if (const auto time = session_.estimate_clock_origin(*offer);
+        time && is_on_standby() && outbox_.get_clock_origin() == PumpTime{}) {
+      outbox_.set_clock_origin(*time);
+    }
+    return ranges_.start_session({.id = offer->resume_point.id});
   }
-  if (type != SegmentType::kDownControl || !session_.is_open() || !parse_down_header(segment))
-    return;
+  const auto header = parse_down_header(segment);
+  if (!header || header->has_message_id() || !session_.is_open()) return;
   const auto payload = open_down_segment(context_.crypto, session_.get_keys(), {}, segment);
+  if (payload && type == SegmentType::kDownValve) return handle_valve_segment(*payload);
   const auto control = payload ? parse_down_control(*payload) : std::nullopt;
   if (!control || !control->range_request) return;
   ranges_.handle_request(*control->range_request, control->echo);
   check_progress();
+}
+
+void SecondarySession::handle_valve_segment(ByteView payload) {
+  const auto request = parse_valve_request(payload);
+  if (request && is_on_standby()) valve_.handle_request(context_.pump_id, *request);
+}
+
+void SecondarySession::handle_valve_change() {
+  if (is_on_standby() && session_.is_open()) session_.close_session();
 }
 
 void SecondarySession::handle_receipt(NodeId origin, const Receipt& receipt) {
@@ -53,6 +75,8 @@ void SecondarySession::handle_receipt(NodeId origin, const Receipt& receipt) {
 void SecondarySession::handle_state_change() {
   session_.record_state();
   if (is_active() && !is_former_pump(context_.pump_id)) end_exchange(/*is_complete=*/false);
+  if (is_on_standby()) ranges_.handle_state_change();
+  follow_failover();
 }
 
 void SecondarySession::record_exchange(NodeId pump_id, BootTag tag) {
@@ -69,6 +93,7 @@ void SecondarySession::run_timers() {
     if (is_active()) end_exchange(/*is_complete=*/false);
     exchanges_.clear();
   }
+  follow_failover();
   if (is_active() && (now >= timeout_at_ || !is_former_pump(context_.pump_id)))
     end_exchange(/*is_complete=*/false);
   visit_pumps([&](NodeId pump_id) {
@@ -76,18 +101,79 @@ void SecondarySession::run_timers() {
     if (is_former_pump(pump_id)) context_.network.require_route(pump_id);
     if (!is_active() && get_start_time(pump_id) <= now) start_exchange(pump_id);
   });
-  while (is_active() && get_send_deadline() <= now) {
-    if (session_.is_open()) {
-      ranges_.send_next_segment();
-    } else {
-      session_.send_hello();
+  if (is_on_standby() && (outbox_.get_queued_count() > 0 || valve_.get_close_time()))
+    session_.expedite_hello();
+  while (is_active() && get_send_deadline() <= now) send_next_segment();
+}
+
+void SecondarySession::follow_failover() {
+  const Instant now = context_.clock.get_time();
+  if (is_on_standby() && (!is_failover_ || std::ranges::count(standbys_, context_.pump_id) == 0)) {
+    // The exchange continues as with a former pump, whose first page tells it so.
+    outbox_.set_standby_id(kNoNode);
+    if (session_.is_open()) ranges_.restart_inventory();
+    restart_timeout(now);
+  }
+  if (!is_failover_ || now < standby_retry_at_) return;
+  if (!is_on_standby()) return start_standby_session(choose_standby(kNoNode));
+  if (now < timeout_at_) return;
+  const bool is_silent =
+      !session_.is_open() || !ranges_.is_idle() || !context_.network.is_reachable(context_.pump_id);
+  if (is_silent) start_standby_session(choose_standby(context_.pump_id));
+  // A new handshake with the same standby would only add to its load.
+  if (now >= timeout_at_) restart_timeout(now);
+}
+
+NodeId SecondarySession::choose_standby(NodeId excluded_id) const {
+  const Network& network = context_.network;
+  NodeId best_id = kNoNode;
+  for (const NodeId id : standbys_) {
+    if (id != excluded_id && network.is_reachable(id) && is_former_pump(id) &&
+        (best_id == kNoNode || network.get_route_cost(id) < network.get_route_cost(best_id))) {
+      best_id = id;
     }
+  }
+  return best_id;
+}
+
+void SecondarySession::start_standby_session(NodeId pump_id) {
+  if (pump_id == kNoNode) return;
+  // A restored disk may lack the standby's revocation, so another node must show the same state.
+  if (!is_state_confirmed_ && context_.network.poll_witnesses({&pump_id, 1}).empty()) {
+    if (!is_on_standby()) standby_retry_at_ = context_.clock.get_time() + kWitnessPollInterval;
+    return;
+  }
+  if (is_active()) end_exchange(/*is_complete=*/false);
+  outbox_.set_standby_id(pump_id);
+  start_exchange(pump_id);
+}
+
+UpControl SecondarySession::take_page_control() {
+  UpControl control{.report = reporter_.build_report()};
+  if (is_on_standby()) control.report->uplink = context_.network.get_uplink(context_.pump_id);
+  if (is_on_standby() && !valve_.get_close_time())
+    control.closed_valve_version = valve_.get_version();
+  return control;
+}
+
+void SecondarySession::send_next_segment() {
+  if (!session_.is_open()) {
+    session_.send_hello();
+  } else if (valve_.is_status_due(context_.pump_id)) {
+    session_.send_segment(SegmentType::kValveStatus, {},
+                          encode_status_payload(valve_.take_status()), SegmentPriority::kExpedited);
+  } else if (ranges_.get_deadline() <= context_.clock.get_time()) {
+    ranges_.send_next_segment();
+  } else {
+    session_.send_segment(SegmentType::kKeepalive, ranges_.get_head(), {});
   }
 }
 
 Instant SecondarySession::get_deadline() const {
-  if (is_active()) return std::min(timeout_at_, get_send_deadline());
   Instant deadline = kNever;
+  if (is_failover_ && !is_on_standby() && choose_standby(kNoNode) != kNoNode)
+    deadline = standby_retry_at_;
+  if (is_active()) return std::min({deadline, timeout_at_, get_send_deadline()});
   visit_pumps([&](NodeId pump_id) { deadline = std::min(deadline, get_start_time(pump_id)); });
   return deadline;
 }
@@ -116,7 +202,9 @@ Instant SecondarySession::get_send_deadline() const {
     return kNever;
   }
   if (!session_.is_open()) return session_.get_hello_deadline();
-  return ranges_.get_deadline();
+  if (valve_.is_status_due(context_.pump_id)) return Instant{};
+  if (!is_on_standby() || !ranges_.is_idle()) return ranges_.get_deadline();
+  return std::min(ranges_.get_deadline(), session_.get_last_send_time() + kKeepaliveInterval);
 }
 
 SecondarySession::Exchange& SecondarySession::get_or_create_exchange(NodeId pump_id) {
@@ -125,7 +213,7 @@ SecondarySession::Exchange& SecondarySession::get_or_create_exchange(NodeId pump
 }
 
 void SecondarySession::start_exchange(NodeId pump_id) {
-  start_budget_.consume_token(context_.clock.get_time());
+  if (!is_on_standby()) start_budget_.consume_token(context_.clock.get_time());
   const BootTag tag = context_.network.get_boot_tag(pump_id);
   if (Exchange& exchange = get_or_create_exchange(pump_id); exchange.tag != tag)
     exchange = {pump_id, tag};
@@ -135,7 +223,7 @@ void SecondarySession::start_exchange(NodeId pump_id) {
 }
 
 void SecondarySession::check_progress() {
-  if (ranges_.is_reconciled()) return end_exchange(/*is_complete=*/true);
+  if (ranges_.is_reconciled() && !is_on_standby()) return end_exchange(/*is_complete=*/true);
   if (std::exchange(answer_count_, ranges_.get_answer_count()) != ranges_.get_answer_count())
     restart_timeout(ranges_.get_window().get_send_time());
 }
@@ -151,6 +239,7 @@ void SecondarySession::end_exchange(bool is_complete) {
   }
   if (context_.pump_id == requester_id_) requester_id_ = kNoNode;
   session_.reset_session();
+  outbox_.set_standby_id(kNoNode);
   context_.pump_id = kNoNode;
 }
 

@@ -3,6 +3,7 @@
 #include "core/controller/range_sender.h"
 #include "core/transport/device_reporter.h"
 #include "core/transport/flash_message_store.h"
+#include "core/valve/valve.h"
 
 namespace fieldmesh {
 
@@ -10,10 +11,13 @@ namespace fieldmesh {
 ///
 /// Each holder gets one exchange for each BootTag, one at a time, over a session that carries
 /// nothing else. Nothing is stored, so each boot of the controller repeats them all.
+///
+/// During a failover, the exchange is with a standby and does not end. It then also carries the
+/// queued messages, keepalives and valve closes.
 class SecondarySession final : private ControlSource {
  public:
   SecondarySession(const TransportContext& context, const FlashMessageStore& store, Outbox& outbox,
-                   const DeviceReporter& reporter);
+                   const DeviceReporter& reporter, Valve& valve, const Standbys& standbys);
   SecondarySession(const SecondarySession&) = delete;
   SecondarySession& operator=(const SecondarySession&) = delete;
 
@@ -27,6 +31,10 @@ class SecondarySession final : private ControlSource {
   void record_exchange(NodeId pump_id, BootTag tag);
   /// `pump_id` may lack some of its messages.
   void schedule_exchange(NodeId pump_id);
+  /// Takes effect in run_timers().
+  void set_failover(bool is_failover) { is_failover_ = is_failover; }
+  /// The owner has moved the valve, so a standby must not rely on its last observation.
+  void handle_valve_change();
   void set_battery_percent(std::optional<std::uint8_t> percent) {
     session_.set_battery_percent(percent);
   }
@@ -45,7 +53,8 @@ class SecondarySession final : private ControlSource {
     Instant retry_at{};
   };
 
-  UpControl take_page_control() override { return {.report = reporter_.build_report()}; }
+  UpControl take_page_control() override;
+  bool is_on_standby() const { return outbox_.get_standby_id() != kNoNode; }
   bool is_active() const { return context_.pump_id != kNoNode; }
   bool is_former_pump(NodeId pump_id) const;
   /// Calls `visitor` with each holder, and with the pump that has asked for an inventory.
@@ -53,6 +62,13 @@ class SecondarySession final : private ControlSource {
     outbox_.get_ledger().visit_holders(visitor);
     if (requester_id_ != kNoNode) visitor(requester_id_);
   }
+  void handle_valve_segment(ByteView payload);
+  /// Returns the reachable standby with the cheapest route, other than `excluded_id`, or kNoNode.
+  NodeId choose_standby(NodeId excluded_id) const;
+  /// Starts, changes or ends the session with a standby.
+  void follow_failover();
+  void start_standby_session(NodeId pump_id);
+  void send_next_segment();
   Instant get_start_time(NodeId pump_id) const;
   Instant get_send_deadline() const;
   Exchange& get_or_create_exchange(NodeId pump_id);
@@ -67,14 +83,19 @@ class SecondarySession final : private ControlSource {
   const FlashMessageStore& store_;
   Outbox& outbox_;
   const DeviceReporter& reporter_;
+  Valve& valve_;
+  const Standbys& standbys_;
   ControllerSession session_{context_};
   RangeSender ranges_{context_, session_, outbox_, *this};
   StaticVector<Exchange, kRouteCapacity> exchanges_;
   RateLimiter<kSecondarySessionRate> start_budget_;
   Instant timeout_at_{};
+  /// The earliest time for the next attempt to start a session with a standby.
+  Instant standby_retry_at_{};
   std::uint32_t answer_count_ = 0;
   NodeId requester_id_ = kNoNode;
   bool is_state_confirmed_ = false;
+  bool is_failover_ = false;
 };
 
 }  // namespace fieldmesh

@@ -3,6 +3,7 @@
 // controllers. An order carries the whole table, and the highest version replaces all others.
 //
 // A table is encoded in 3-byte words, as one group for each pump: pump id, count, ascending ids.
+// The standbys may come next (standbys.h).
 // Its history may follow as groups with pump id 0. Each has a version, and the ascending ids whose
 // last change that may have undone a move was in that version. It is complete after the lowest.
 // A last group, with another pump id, may name the tables of the versions before this one.

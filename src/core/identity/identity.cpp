@@ -14,13 +14,21 @@ constexpr std::size_t kIdentityBytes = 1 + sizeof(OrderToken::Value) + kCommonFi
 /// Version 3 has Identity::revoked_count_at_issue before the anchor. It is used unless that is 0.
 constexpr std::uint8_t kCountingIdentityVersion = 3;
 constexpr std::size_t kCountingIdentityBytes = kIdentityBytes + 2;
-static_assert(kCountingIdentityBytes == kMaxIdentityBytes);
+/// Version 4 has Identity::standbys after that count. It is used unless there are none.
+constexpr std::uint8_t kStandbyIdentityVersion = 4;
+static_assert(kCountingIdentityBytes + 3 * kMaxStandbyCount == kMaxIdentityBytes);
 
 }  // namespace
 
 ByteBuffer<kMaxIdentityBytes> encode_identity(const Identity& identity) {
   ByteBuffer<kMaxIdentityBytes> payload;
-  if (identity.token_anchor && identity.revoked_count_at_issue != 0) {
+  if (identity.token_anchor && !identity.standbys.empty()) {
+    Writer writer(payload);
+    writer.write_u8(kStandbyIdentityVersion).write_u16(identity.revoked_count_at_issue);
+    for (std::size_t index = 0; index < kMaxStandbyCount; ++index)
+      writer.write_node_id(index < identity.standbys.size() ? identity.standbys[index] : kNoNode);
+    writer.write_bytes(identity.token_anchor->value);
+  } else if (identity.token_anchor && identity.revoked_count_at_issue != 0) {
     Writer(payload)
         .write_u8(kCountingIdentityVersion)
         .write_u16(identity.revoked_count_at_issue)
@@ -40,9 +48,15 @@ ByteBuffer<kMaxIdentityBytes> encode_identity(const Identity& identity) {
 std::optional<Identity> decode_identity(ByteView payload) {
   Reader reader(payload);
   std::optional<OrderToken> token_anchor;
-  const bool has_count =
-      payload.size() == kCountingIdentityBytes && reader.read_u8() == kCountingIdentityVersion;
+  const bool has_standbys =
+      payload.size() == kMaxIdentityBytes && reader.read_u8() == kStandbyIdentityVersion;
+  const bool has_count = has_standbys || (payload.size() == kCountingIdentityBytes &&
+                                          reader.read_u8() == kCountingIdentityVersion);
   const std::uint16_t revoked_count = has_count ? reader.read_u16() : 0;
+  Standbys standbys;
+  for (std::size_t index = 0; has_standbys && index < kMaxStandbyCount; ++index) {
+    if (const NodeId id = reader.read_node_id(); id != kNoNode) standbys.push_back(id);
+  }
   if (has_count || (payload.size() == kIdentityBytes && reader.read_u8() == kIdentityVersion)) {
     token_anchor = OrderToken{.value = reader.read_array<OrderToken::Value>()};
   }
@@ -55,7 +69,8 @@ std::optional<Identity> decode_identity(ByteView payload) {
                   .initial_epoch_key = reader.read_array<SymmetricKey>(),
                   .pump_id = reader.read_node_id(),
                   .token_anchor = token_anchor,
-                  .revoked_count_at_issue = revoked_count};
+                  .revoked_count_at_issue = revoked_count,
+                  .standbys = standbys};
 }
 
 }  // namespace fieldmesh

@@ -1,5 +1,7 @@
 #include "core/routing/router.h"
 
+#include "core/epoch/standbys.h"
+
 #include <cstdlib>
 
 namespace fieldmesh {
@@ -249,6 +251,7 @@ void Router::handle_state_change() {
 void Router::follow_assignment() {
   const Identity& identity = environment_.identity;
   if (identity.is_pump()) return;
+  set_standbys(resolve_standbys(revocations_, identity));
   const NodeId pump_id = revocations_.resolve_pump(identity.get_id(), identity.pump_id);
   Route& home = get_home_route();
   if (revocations_.is_revoked(pump_id) || (home.pump_id == pump_id && home.active_until == kNever))

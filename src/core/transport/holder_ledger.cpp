@@ -5,12 +5,14 @@
 namespace fieldmesh {
 namespace {
 
-/// An entry is a pump index, the pump's id at its first use, and a distance in LEB128.
+/// An entry is a pump index with kStandbyHolderFlag, the pump's id at its first use, and a distance
+/// in LEB128.
 using EncodedEntry = ByteBuffer<1 + 3 + 5>;
 using PumpIds = StaticVector<NodeId, LedgerRecord::capacity() / 5>;
 
 /// The record begins with these unused bytes.
 using LedgerHeader = Bytes<5>;
+constexpr std::uint8_t kStandbyHolderFlag = 0x80;
 constexpr unsigned kDigitBitCount = 7;
 constexpr std::uint32_t kContinuationFlag = 1U << kDigitBitCount;
 
@@ -37,12 +39,13 @@ Entries parse_entries(ByteView record) {
   PumpIds pump_ids;
   SequenceNumber begin{};
   while (reader.get_remaining_size() > 0 && !entries.full()) {
-    const std::size_t index = reader.read_u8();
+    const std::uint8_t index_byte = reader.read_u8();
+    const std::size_t index = index_byte % kStandbyHolderFlag;
     if (index == pump_ids.size() && !pump_ids.full()) pump_ids.push_back(reader.read_node_id());
     const SequenceNumber next_begin = begin + read_distance(reader);
     if (index >= pump_ids.size() || next_begin < begin || !reader.is_valid()) break;
     begin = next_begin;
-    entries.push_back({begin, pump_ids[index]});
+    entries.push_back({begin, Holder(pump_ids[index], index_byte >= kStandbyHolderFlag)});
   }
   return entries;
 }
@@ -50,8 +53,8 @@ Entries parse_entries(ByteView record) {
 template <typename Entries>
 HolderLedger::Interval search_entries(const Entries& entries, SequenceNumber sequence) {
   const auto* next = std::ranges::upper_bound(entries, sequence, {}, &Entries::value_type::begin);
-  return {next == entries.begin() ? kNoNode : (next - 1)->pump_id,
-          next == entries.end() ? kNoEnd : next->begin};
+  const Holder holder = next == entries.begin() ? Holder{} : (next - 1)->holder;
+  return {holder.get_pump_id(), next == entries.end() ? kNoEnd : next->begin, holder.is_standby()};
 }
 
 }  // namespace
@@ -75,12 +78,12 @@ HolderLedger::HolderLedger(MessageStore& store, const RevocationLog& revocations
     // A stored ledger gives a revoked pump's messages to its successor.
     if (interval->begin > last_begin && interval->begin < std::min(end, first_queued) &&
         (!last_begin || !revocations.is_revoked(interval->pump_id))) {
-      assign_range(interval->begin, end, interval->pump_id);
+      assign_range(interval->begin, end, Holder(interval->pump_id));
     }
   }
   // The log has recorded no pump, and the identity may be a new one, so its holder is unknown.
   if (!record && history.empty() && first_queued > SequenceNumber{})
-    assign_range(first_queued, kNoEnd, provisioned_pump_id);
+    assign_range(first_queued, kNoEnd, Holder(provisioned_pump_id));
 }
 
 HolderLedger::Interval HolderLedger::find_interval(SequenceNumber sequence) const {
@@ -93,11 +96,17 @@ HolderLedger::Interval HolderLedger::find_interval(SequenceNumber sequence) cons
     const auto spilled = store_.read_spilled_ledger(position);
     if (!spilled) break;
     position = spilled->previous_position;
-    const auto [pump_id, end] =
+    const auto [pump_id, end, is_standby] =
         search_entries(parse_entries<SpilledEntries>(spilled->record), sequence);
-    interval = {pump_id, std::min(interval.end, end)};
+    interval = {pump_id, std::min(interval.end, end), is_standby};
   }
   return interval;
+}
+
+SequenceNumber HolderLedger::find_failover_begin() const {
+  const Entry* entry = entries_.end();
+  while (entry != entries_.begin() && (entry - 1)->holder.is_standby()) --entry;
+  return entry == entries_.end() ? kNoEnd : entry->begin;
 }
 
 bool HolderLedger::has_holder_ending_in(SequenceNumber low, SequenceNumber high) const {
@@ -105,23 +114,23 @@ bool HolderLedger::has_holder_ending_in(SequenceNumber low, SequenceNumber high)
     const SequenceNumber end = entries_[index].begin;
     const auto later_entries = std::span(entries_).subspan(index);
     if (end >= low && end <= high &&
-        std::ranges::count(later_entries, entries_[index - 1].pump_id, &Entry::pump_id) == 0) {
+        std::ranges::count(later_entries, entries_[index - 1].holder, &Entry::holder) == 0) {
       return true;
     }
   }
   return false;
 }
 
-void HolderLedger::assign_range(SequenceNumber begin, SequenceNumber end, NodeId pump_id) {
+void HolderLedger::assign_range(SequenceNumber begin, SequenceNumber end, Holder holder) {
   const Interval current = find_interval(begin);
-  if (begin >= end || (current.pump_id == pump_id && current.end >= end)) return;
+  if (begin >= end || (current.get_holder() == holder && current.end >= end)) return;
   while (entries_.size() + 2 > entries_.capacity()) evict_oldest_entries();
-  const NodeId next_pump_id = search_entries(entries_, end).pump_id;
+  const Holder next_holder = search_entries(entries_, end).get_holder();
   for (Entry* entry = entries_.begin(); entry != entries_.end();) {
     entry = entry->begin >= begin && entry->begin <= end ? entries_.erase(entry) : entry + 1;
   }
-  if (search_entries(entries_, begin).pump_id != pump_id) insert_entry({begin, pump_id});
-  if (end != kNoEnd && next_pump_id != pump_id) insert_entry({end, next_pump_id});
+  if (search_entries(entries_, begin).get_holder() != holder) insert_entry({begin, holder});
+  if (end != kNoEnd && next_holder != holder) insert_entry({end, next_holder});
   has_changes_ = true;
 }
 
@@ -140,9 +149,9 @@ void HolderLedger::evict_oldest_entries() {
   static_assert(sizeof(LedgerHeader) + SpilledEntries::capacity() * EncodedEntry::capacity() <=
                 kMaxSpilledLedgerBytes);
   std::size_t count = 1;
-  if (entries_[0].pump_id != kNoNode && entries_[1].begin > store_.get_outbox_range().oldest) {
+  if (entries_[0].holder != Holder{} && entries_[1].begin > store_.get_outbox_range().oldest) {
     SpilledEntries spilled{std::span(entries_).first(SpilledEntries::capacity())};
-    spilled[spilled.size() - 1].pump_id = kNoNode;
+    spilled[spilled.size() - 1].holder = {};
     // A full outbox gains space only by settlements, which wait for this ledger. So a failure drops
     // the entry.
     if (const auto record = encode_record(spilled);
@@ -156,8 +165,9 @@ void HolderLedger::evict_oldest_entries() {
 
 void HolderLedger::add_spilled_pumps(const SpilledEntries& entries) {
   for (const Entry& entry : entries) {
-    if (entry.pump_id != kNoNode && std::ranges::count(spilled_pump_ids_, entry.pump_id) == 0)
-      spilled_pump_ids_.push_back_evicting(entry.pump_id);
+    const NodeId pump_id = entry.get_pump_id();
+    if (pump_id != kNoNode && std::ranges::count(spilled_pump_ids_, pump_id) == 0)
+      spilled_pump_ids_.push_back_evicting(pump_id);
   }
 }
 
@@ -166,10 +176,12 @@ std::optional<LedgerRecord> HolderLedger::encode_record(std::span<const Entry> e
   Writer writer(record);
   PumpIds pump_ids;
   SequenceNumber previous_begin{};
-  for (const auto& [begin, pump_id] : entries) {
+  for (const auto& [begin, holder] : entries) {
+    const NodeId pump_id = holder.get_pump_id();
     const NodeId* known_id = std::ranges::find(pump_ids, pump_id);
     EncodedEntry bytes;
-    bytes.push_back(static_cast<std::uint8_t>(known_id - pump_ids.begin()));
+    bytes.push_back(static_cast<std::uint8_t>(known_id - pump_ids.begin() +
+                                              (holder.is_standby() ? kStandbyHolderFlag : 0)));
     if (known_id == pump_ids.end()) Writer(bytes).write_node_id(pump_ids.push_back(pump_id));
     write_distance(static_cast<std::uint32_t>(begin - std::exchange(previous_begin, begin)), bytes);
     if (bytes.size() > writer.get_remaining_size()) return std::nullopt;

@@ -8,6 +8,21 @@
 
 namespace fieldmesh {
 
+/// A pump, and whether it holds messages only as a standby. It takes 4 bytes.
+class Holder {
+ public:
+  Holder() = default;
+  explicit Holder(NodeId pump_id, bool is_standby = false)
+      : bits_(to_underlying(pump_id) << 1U | std::uint32_t{is_standby}) {}
+
+  NodeId get_pump_id() const { return NodeId{bits_ >> 1U}; }
+  bool is_standby() const { return (bits_ & 1U) != 0; }
+  bool operator==(const Holder&) const = default;
+
+ private:
+  std::uint32_t bits_ = 0;
+};
+
 /// It outlives the messages, so that a pump can tell its own losses from loans. A change takes
 /// effect at once, and is durable after save_changes(). If its record is full, the oldest
 /// entries are dropped, or spilled to the outbox if that still has their messages.
@@ -17,6 +32,10 @@ class HolderLedger {
     /// kNoNode if it is unknown.
     NodeId pump_id{};
     SequenceNumber end{};
+    /// See InventoryEntry::is_standby.
+    bool is_standby = false;
+
+    Holder get_holder() const { return Holder(pump_id, is_standby); }
   };
 
   /// Adds the moves in the PumpHistory that the stored ledger lacks, because its newest record is
@@ -28,25 +47,29 @@ class HolderLedger {
   /// Returns the interval that contains `sequence`.
   Interval find_interval(SequenceNumber sequence) const;
   bool has_holder(NodeId pump_id) const {
-    return std::ranges::count(entries_, pump_id, &Entry::pump_id) > 0 ||
+    return std::ranges::count(entries_, pump_id, &Entry::get_pump_id) > 0 ||
            std::ranges::count(spilled_pump_ids_, pump_id) > 0;
   }
+  /// Returns where the standbys' intervals at the end of the ledger begin, or kNoEnd.
+  SequenceNumber find_failover_begin() const;
   /// True if the last interval of some pump has its end in [`low`, `high`].
   bool has_holder_ending_in(SequenceNumber low, SequenceNumber high) const;
   /// Calls `visitor` with the pump of each interval.
   void visit_holders(auto visitor) const {
     for (const NodeId pump_id : spilled_pump_ids_) visitor(pump_id);
-    for (const Entry& entry : entries_) visitor(entry.pump_id);
+    for (const Entry& entry : entries_) visitor(entry.get_pump_id());
   }
 
-  void assign_range(SequenceNumber begin, SequenceNumber end, NodeId pump_id);
+  void assign_range(SequenceNumber begin, SequenceNumber end, Holder holder);
   [[nodiscard]] bool save_changes();
 
  private:
   /// Lasts until the `begin` of the next one.
   struct Entry {
     SequenceNumber begin{};
-    NodeId pump_id{};
+    Holder holder;
+
+    NodeId get_pump_id() const { return holder.get_pump_id(); }
   };
 
   /// The last one only ends its predecessor.

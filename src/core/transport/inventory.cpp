@@ -9,14 +9,16 @@ Payload encode_inventory_page(const InventoryPage& page) {
   Writer writer(bytes);
   writer.write_u16(page.number)
       .write_u32(to_underlying(page.begin))
-      .write_u8(
-          pack_flags({page.is_resumed, page.is_last, page.is_secondary, page.has_earlier_session,
-                      page.accepts_receipt, page.has_backlog, page.evicted_series_tag.has_value()}))
+      .write_u8(pack_flags({page.is_resumed, page.is_last, page.is_secondary,
+                            page.has_earlier_session, page.accepts_receipt, page.has_backlog,
+                            page.evicted_series_tag.has_value(), page.is_standby}))
       .write_u8(static_cast<std::uint8_t>(page.entries.size()));
   if (page.evicted_series_tag) writer.write_u32(*page.evicted_series_tag);
   for (const InventoryEntry& entry : page.entries) {
     const bool has_stream = entry.stream != kUnknownStream;
-    writer.write_u8(pack_flags({has_stream, entry.is_queued, entry.is_running_boot, entry.is_open}))
+    writer
+        .write_u8(pack_flags(
+            {has_stream, entry.is_queued, entry.is_running_boot, entry.is_open, entry.is_standby}))
         .write_u32(to_underlying(entry.end))
         .write_node_id(entry.holder);
     if (!has_stream) continue;
@@ -32,15 +34,15 @@ std::optional<InventoryPage> read_inventory_page(Reader& reader) {
   bool has_evicted_series = false;
   unpack_flags(reader.read_u8(),
                {&page.is_resumed, &page.is_last, &page.is_secondary, &page.has_earlier_session,
-                &page.accepts_receipt, &page.has_backlog, &has_evicted_series});
+                &page.accepts_receipt, &page.has_backlog, &has_evicted_series, &page.is_standby});
   const std::size_t entry_count = reader.read_u8();
   if (has_evicted_series) page.evicted_series_tag = reader.read_u32();
   if (entry_count > page.entries.capacity()) return std::nullopt;
   while (page.entries.size() < entry_count) {
     InventoryEntry entry;
     bool has_stream = false;
-    unpack_flags(reader.read_u8(),
-                 {&has_stream, &entry.is_queued, &entry.is_running_boot, &entry.is_open});
+    unpack_flags(reader.read_u8(), {&has_stream, &entry.is_queued, &entry.is_running_boot,
+                                    &entry.is_open, &entry.is_standby});
     entry.end = SequenceNumber{reader.read_u32()};
     entry.holder = reader.read_node_id();
     if (has_stream) {
@@ -65,15 +67,17 @@ ByteBuffer<27> encode_range_request(const RangeRequest& request) {
       .write_u32(to_underlying(request.begin))
       .write_bytes(encode_message_id(request.position))
       .write_u32(to_underlying(request.end))
-      .write_u8(request.is_ordered)
+      .write_u8(pack_flags({request.is_ordered, request.is_standby}))
       .write_u32(to_underlying(request.rescan_begin));
   return bytes;
 }
 
 RangeRequest read_range_request(Reader& reader) {
-  return {reader.read_u16(),       SequenceNumber{reader.read_u32()},
-          read_message_id(reader), SequenceNumber{reader.read_u32()},
-          reader.read_u8() != 0,   SequenceNumber{reader.read_u32()}};
+  RangeRequest request{reader.read_u16(), SequenceNumber{reader.read_u32()},
+                       read_message_id(reader), SequenceNumber{reader.read_u32()}};
+  unpack_flags(reader.read_u8(), {&request.is_ordered, &request.is_standby});
+  request.rescan_begin = SequenceNumber{reader.read_u32()};
+  return request;
 }
 
 }  // namespace fieldmesh

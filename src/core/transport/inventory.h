@@ -26,6 +26,8 @@ struct InventoryEntry {
   bool is_running_boot = false;
   /// Further messages will extend it. Only such an entry can be empty.
   bool is_open = false;
+  /// `holder` has them, or gets them, only as a standby. So the owner needs them too.
+  bool is_standby = false;
   /// Of the first message, or of the next one if the entry is empty.
   TimeAnchor time;
 
@@ -42,6 +44,8 @@ struct InventoryPage {
   bool is_last = false;
   /// The controller is assigned to another pump, so this one gets only what it has acknowledged.
   bool is_secondary = false;
+  /// With `is_secondary`: this pump is a standby, and also gets the queued messages.
+  bool is_standby = false;
   /// The HolderLedger names this pump, so that pump has answered an earlier session.
   bool has_earlier_session = false;
   /// No message waits for the answer, so a receipt can give it, which is cheaper.
@@ -76,6 +80,8 @@ struct RangeRequest {
   /// The pump has deferred earlier messages, or has become responsible for them, and needs the page
   /// that begins here.
   SequenceNumber rescan_begin = kNoEnd;
+  /// The messages from `begin` on are stored as MessageKind::kStandby.
+  bool is_standby = false;
 
   bool needs_rescan() const { return rescan_begin != kNoEnd; }
   bool expects_message() const { return position.sequence < end; }

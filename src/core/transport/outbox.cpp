@@ -73,9 +73,10 @@ InventoryPage Outbox::list_page(NodeId pump_id, SequenceNumber begin,
                                 std::size_t max_entry_bytes) const {
   InventoryPage page{.begin = begin,
                      .is_secondary = pump_id != get_pump_id(),
+                     .is_standby = pump_id == standby_id_,
                      .has_earlier_session = ledger_.has_holder(pump_id)};
   while (!page.is_last && !page.entries.full()) {
-    page.is_last = page.is_secondary && page.get_end() == get_range().end;
+    page.is_last = page.is_secondary && !page.is_standby && page.get_end() == get_range().end;
     if (page.is_last) break;
     const InventoryEntry entry = make_entry(pump_id, page.get_end());
     if (entry.get_encoded_size() > max_entry_bytes) break;
@@ -96,16 +97,22 @@ InventoryEntry Outbox::make_entry(NodeId pump_id, SequenceNumber begin) const {
   InventoryEntry entry{.stream = run.stream,
                        .end = run.end,
                        .holder = holder.pump_id,
-                       .is_running_boot = is_of_this_boot(begin)};
+                       .is_running_boot = is_of_this_boot(begin),
+                       .is_standby = holder.is_standby};
+  const bool is_standby = pump_id == standby_id_;
   if (run.stream == kUnknownStream) {
     // They were in flight to the previous pump, which may have stored them.
-    if (!is_settled && holder.end == kNoEnd && holder.pump_id != get_pump_id())
+    if (!is_settled && holder.end == kNoEnd && holder.pump_id != get_pump_id() &&
+        !holder.is_standby)
       entry.holder = kNoNode;
     return entry;
   }
-  entry.is_queued = !is_settled && pump_id == get_pump_id();
+  entry.is_queued = !is_settled && (pump_id == get_pump_id() || is_standby);
   // The controller may move again, so a former pump gets no prediction.
-  if (!is_settled) entry.holder = entry.is_queued ? pump_id : kNoNode;
+  if (!is_settled) {
+    entry.holder = entry.is_queued ? pump_id : kNoNode;
+    entry.is_standby = is_standby;
+  }
   entry.is_open = entry.is_queued && run.end == range.end && is_same_series(run.stream, stream_);
   entry.time = get_message_time({run.stream, begin});
   return entry;
@@ -114,14 +121,26 @@ InventoryEntry Outbox::make_entry(NodeId pump_id, SequenceNumber begin) const {
 bool Outbox::apply_request(NodeId pump_id, const RangeRequest& request) {
   const MessageId position = request.position;
   const SequenceNumber first_queued = get_range().first_queued;
+  if (pump_id == standby_id_ && position.sequence >= first_queued) {
+    // It takes no settled message from its holder, because only the owner may do that.
+    ledger_.assign_range(std::max(request.begin, first_queued), request.end,
+                         Holder(pump_id, /*is_standby=*/true));
+    return settle_messages(pump_id, request);
+  }
   if (pump_id != get_pump_id()) return true;  // A former pump gets only its own messages.
   pump_position_ = position.sequence;
   is_refilling_ = request.expects_message() && position.sequence < first_queued &&
-                  ledger_.find_interval(position.sequence).pump_id == pump_id;
-  if (ledger_.empty()) ledger_.assign_range({}, kNoEnd, pump_id);
+                  ledger_.find_interval(position.sequence).get_holder() == Holder(pump_id);
+  if (ledger_.empty()) ledger_.assign_range({}, kNoEnd, Holder(pump_id));
   // Queued messages are assigned in advance, so that their receipts cause no write of the ledger.
-  ledger_.assign_range(
-      request.begin, position.sequence >= first_queued ? request.end : position.sequence, pump_id);
+  ledger_.assign_range(request.begin,
+                       position.sequence >= first_queued ? request.end : position.sequence,
+                       Holder(pump_id));
+  return settle_messages(pump_id, request);
+}
+
+bool Outbox::settle_messages(NodeId pump_id, const RangeRequest& request) {
+  const MessageId position = request.position;
   const bool is_ledger_saved = ledger_.save_changes();
   const MessageState state =
       request.is_ordered ? MessageState::kAcknowledged : MessageState::kUnordered;
@@ -132,7 +151,7 @@ bool Outbox::apply_request(NodeId pump_id, const RangeRequest& request) {
     const bool is_acknowledged = message && message->id.sequence >= request.begin &&
                                  is_same_series(message->id.stream, position.stream);
     if (!is_ledger_saved || (message && !is_acknowledged) ||
-        !settle_message(message, message ? state : MessageState::kFailed)) {
+        !settle_message(pump_id, message, message ? state : MessageState::kFailed)) {
       return false;
     }
   }
@@ -147,15 +166,17 @@ void Outbox::rewind_pump(NodeId pump_id, SequenceNumber sequence, bool is_rollba
 
 void Outbox::fail_queued_messages() {
   while (get_queued_count() > 0) {
-    if (!settle_message(store_.read_outbox(get_range().first_queued), MessageState::kFailed))
+    if (!settle_message(get_pump_id(), store_.read_outbox(get_range().first_queued),
+                        MessageState::kFailed))
       return;
   }
 }
 
-bool Outbox::settle_message(const std::optional<OutboxMessage>& message, MessageState state) {
+bool Outbox::settle_message(NodeId pump_id, const std::optional<OutboxMessage>& message,
+                            MessageState state) {
   if (!store_.settle_outbox(state)) return false;
   if (message && message->kind == MessageKind::kApplication)
-    context_.observer.on_message_settled(context_.pump_id, message->id, state);
+    context_.observer.on_message_settled(pump_id, message->id, state);
   return true;
 }
 
@@ -205,14 +226,16 @@ bool Outbox::record_pump(StreamId command_stream) {
   // The provisioned pump cannot claim its messages first, and this one would get copies of them.
   if (store_.get_pump_history().empty() && !ledger_.empty() &&
       ledger_.find_interval({}).pump_id == kNoNode) {
-    ledger_.assign_range({}, ledger_.find_interval({}).end, context_.identity.pump_id);
+    ledger_.assign_range({}, ledger_.find_interval({}).end, Holder(context_.identity.pump_id));
   }
   // Each interval of the pump gets the value, because any of them may be evicted.
   for (PumpInterval& interval : history) {
     if (interval.pump_id == get_recorded_pump())
       interval.command_stream_bits = static_cast<std::uint32_t>(command_stream);
   }
-  append_interval(history, {context_.pump_id, store_.get_outbox_range().first_queued});
+  // The new pump also fetches what only standbys have acknowledged.
+  const SequenceNumber begin = std::min(get_range().first_queued, ledger_.find_failover_begin());
+  append_interval(history, {context_.pump_id, begin});
   return store_.save_pump_history(history);
 }
 

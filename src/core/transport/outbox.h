@@ -60,6 +60,9 @@ class Outbox {
 
   /// The pump that the controller is assigned to.
   NodeId get_pump_id() const { return context_.pump_id; }
+  /// The standby that gets the queued messages too, or kNoNode.
+  NodeId get_standby_id() const { return standby_id_; }
+  void set_standby_id(NodeId pump_id) { standby_id_ = pump_id; }
   /// The pump of the last session, in any boot.
   NodeId get_recorded_pump() const;
   /// Returns the present pump's PumpInterval::command_stream_bits, or 0 if it has opened no stream
@@ -79,8 +82,10 @@ class Outbox {
   TimeAnchor get_message_time(MessageId id) const;
   /// Expands the send time of `id` from an anchor in its stream. May read every record.
   std::optional<TimeAnchor> expand_message_time(MessageId id) const;
+  /// Settles the queued messages before the position of `request`, which `pump_id` has made.
+  [[nodiscard]] bool settle_messages(NodeId pump_id, const RangeRequest& request);
   /// Gives the first queued message, which is `message` or is corrupt, its final `state`.
-  [[nodiscard]] bool settle_message(const std::optional<OutboxMessage>& message,
+  [[nodiscard]] bool settle_message(NodeId pump_id, const std::optional<OutboxMessage>& message,
                                     MessageState state);
 
   const TransportContext& context_;
@@ -90,6 +95,7 @@ class Outbox {
   SequenceNumber end_at_boot_;
   HolderLedger ledger_;
   SeriesHistory history_{store_, ledger_};
+  NodeId standby_id_ = kNoNode;
   SequenceNumber pump_position_{};
   bool is_refilling_ = false;
   bool has_foreign_failure_ = false;

@@ -20,9 +20,11 @@ Valve::Valve(const TransportContext& context, MessageStore& store, Outbox& outbo
       log_(context, store, outbox),
       version_{.boot = to_underlying(outbox.get_stream()) | 1U} {}  // It is random for each boot.
 
-void Valve::handle_request(const ValveRequest& request) {
+void Valve::handle_request(NodeId pump_id, const ValveRequest& request) {
   echo_ = request.serial;
+  requester_id_ = pump_id;
   end_elapsed_opening();
+  if (pump_id != context_.pump_id && request.type != ValveRequest::Type::kClose) return;
   const bool is_decided =
       std::ranges::count(results_, request.command_id, &ValveResult::command_id) > 0;
   if (request.type == ValveRequest::Type::kQuery || is_decided ||
@@ -61,8 +63,8 @@ bool Valve::reserve_request_tag(const ValveRequest& request) {
 
 void Valve::apply_command(const ValveRequest& request) {
   const Instant now = context_.clock.get_time();
-  if (movements_[0].pump_id != context_.pump_id) movements_[1] = movements_[0];
-  movements_[0] = {context_.pump_id, now};
+  if (movements_[0].pump_id != requester_id_) movements_[1] = movements_[0];
+  movements_[0] = {requester_id_, now};
   if (request.type == ValveRequest::Type::kOpen) {
     opening_ = ValveOpening{request.command_id};
     first_queued_at_open_ = store_.get_outbox_range().first_queued;
@@ -70,21 +72,20 @@ void Valve::apply_command(const ValveRequest& request) {
   } else {
     set_close_time(std::nullopt);
   }
-  log_.record_command(
-      {request.command_id, get_action(request), ValveOutcome::kApplied, request.request_tag});
+  log_.record_command(requester_id_, {request.command_id, get_action(request),
+                                      ValveOutcome::kApplied, request.request_tag});
 }
 
 ValveStatus Valve::take_status() {
   end_elapsed_opening();
   const Instant now = context_.clock.get_time();
-  ValveStatus status{
-      .echo = std::exchange(echo_, std::nullopt).value_or(0),
-      .version = version_,
-      .time = now,
-      .barrier = movements_[movements_[0].pump_id == context_.pump_id ? 1 : 0].moved_at,
-      .has_delivered_reports = log_.has_delivered_reports(),
-      .opening = opening_,
-      .results = results_};
+  ValveStatus status{.echo = std::exchange(echo_, std::nullopt).value_or(0),
+                     .version = version_,
+                     .time = now,
+                     .barrier = movements_[movements_[0].pump_id == requester_id_ ? 1 : 0].moved_at,
+                     .has_delivered_reports = log_.has_delivered_reports(),
+                     .opening = opening_,
+                     .results = results_};
   if (close_at_ && status.opening) status.opening->remaining = std::max(*close_at_ - now, 1us);
   return status;
 }

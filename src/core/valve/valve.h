@@ -21,9 +21,10 @@ class Valve {
   ValveVersion get_version() const { return version_; }
   const ValveResults& get_results() const { return results_; }
 
-  /// Takes an authenticated request of the present pump, and makes a status due.
-  void handle_request(const ValveRequest& request);
-  bool is_status_due() const { return echo_.has_value(); }
+  /// Takes an authenticated request, and makes a status due. Unless `pump_id` is the owner, only a
+  /// close has any other effect.
+  void handle_request(NodeId pump_id, const ValveRequest& request);
+  bool is_status_due(NodeId pump_id) const { return echo_ && requester_id_ == pump_id; }
   ValveStatus take_status();
 
   /// Closes the valve because a close may have been lost, or can no longer arrive.
@@ -68,6 +69,8 @@ class Valve {
   std::optional<MessageId> reserved_id_;
   /// ValveRequest::serial of the request that is to be answered.
   std::optional<std::uint64_t> echo_;
+  /// The pump of the last request.
+  NodeId requester_id_ = kNoNode;
 };
 
 }  // namespace fieldmesh

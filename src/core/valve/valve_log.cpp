@@ -32,9 +32,9 @@ bool ValveLog::has_request_tag(RequestTag tag) const {
                                  store_.has_request_tag(tag, parse_report_tag));
 }
 
-void ValveLog::record_command(const ValveReport& report) {
+void ValveLog::record_command(NodeId pump_id, const ValveReport& report) {
   run_timers();  // The end of the previous opening precedes this command.
-  unstored_commands_.push_back_evicting({context_.pump_id, report});
+  unstored_commands_.push_back_evicting({pump_id, report});
   if (report.action == ValveAction::kOpen) {
     opened_by_ = report.command_id;
     opening_end_ = ValveOutcome::kNone;

@@ -22,8 +22,8 @@ class ValveLog {
     return deadline_ == kNever && outbox_.get_pump_position() >= report_end_;
   }
 
-  /// The valve has applied a command of the present pump.
-  void record_command(const ValveReport& report);
+  /// The valve has applied a command of `pump_id`.
+  void record_command(NodeId pump_id, const ValveReport& report);
   /// The last opening has ended without a command.
   void record_end(ValveOutcome outcome);
   void stop_reports() { deadline_ = kNever; }

@@ -1,5 +1,7 @@
 #include "harness/check/delivery_deadlines.h"
 
+#include "harness/check/failover.h"
+
 namespace fieldmesh::harness {
 namespace {
 
@@ -110,6 +112,15 @@ std::optional<ScenarioTime> DeliveryDeadlines::find_late_hold_time(std::size_t p
 }
 
 ScenarioTime DeliveryDeadlines::get_deadline(const MessageRecord& message) const {
+  const ScenarioTime deadline = get_owner_deadline(message);
+  if (message.kind != TrafficKind::kReading) return deadline;
+  const auto can_take_load = [&](NodeIndex standby) {
+    return loads_.at(standby) + loads_.at(message.destination) <= 1;
+  };
+  return std::min(deadline, find_failover_deadline(evidence_, message, can_take_load));
+}
+
+ScenarioTime DeliveryDeadlines::get_owner_deadline(const MessageRecord& message) const {
   const std::vector<Phase>& phases = evidence_.truth.get_phases();
   ScenarioTime deadline = get_base_deadline(message);
   ScenarioTime outage_start = kMaxTime;

@@ -18,6 +18,8 @@ class DeliveryDeadlines {
   std::string describe_overload(NodeIndex pump) const;
 
  private:
+  /// As get_deadline(), without the standbys.
+  ScenarioTime get_owner_deadline(const MessageRecord& message) const;
   /// Returns when the component of `controller`, which is active, first holds the last assignment
   /// table. Returns nullopt if it did at the start of the phase, or if `controller` never moves.
   std::optional<ScenarioTime> find_late_hold_time(std::size_t phase_index,

@@ -5,6 +5,7 @@
 
 #include "harness/check/checks.h"
 #include "harness/check/disk_model.h"
+#include "harness/check/failover.h"
 
 namespace fieldmesh::harness {
 namespace {
@@ -18,6 +19,7 @@ constexpr Duration kMaxWriteTime = 200ms;
 
 struct InboxContents {
   std::unordered_set<MessageNumber> numbers;
+  std::unordered_set<MessageNumber> standby_numbers;
   /// The last ordered message from each source.
   std::unordered_map<NodeId, MessageNumber> high_water_marks;
 };
@@ -46,7 +48,9 @@ std::string_view find_delivery_defect(const Evidence& evidence, const HistoryEve
       message.kind == TrafficKind::kReading && evidence.truth.is_ever_moved(message.source)
           ? evidence.truth.has_had_pump(message.source, delivery.node, delivery.time)
           : message.destination == delivery.node;
-  if (!is_destination) return "was sent to another node";
+  if (delivery.is_standby ? !has_had_standby(evidence, message.source, delivery.node, delivery.time)
+                          : !is_destination)
+    return "was sent to another node";
   if (evidence.field.get_id(message.source) != delivery.peer) return "was sent by another node";
   return {};
 }
@@ -88,6 +92,7 @@ bool is_needless_copy(const Evidence& evidence, const MessageRecord& message, No
   const GroundTruth& truth = evidence.truth;
   const auto is_honest = [&](NodeIndex former_pump) { return truth.is_honest(former_pump, time); };
   return message.kind == TrafficKind::kReading && message.ack_time < time &&
+         !message.has_passed_standby() &&
          !truth.has_had_pump(message.source, pump, message.ack_time) &&
          truth.count_disk_losses(message.source, message.send_time, time) == 0 &&
          std::ranges::all_of(truth.list_former_pumps(message.source, ScenarioTime::min(), time),
@@ -121,8 +126,8 @@ bool may_be_unordered(const Evidence& evidence, const MessageRecord& message, No
   };
   const auto proves_order = [&](const MessageRecord& other) {
     return other.source == message.source && other.destination == pump &&
-           other.ack_time < message.send_time && !other.is_unordered &&
-           !has_lost_disk_since(other.send_time) &&
+           std::max(other.ack_time, other.final_delivery_time) < message.send_time &&
+           !other.is_unordered && !has_lost_disk_since(other.send_time) &&
            !truth.loses_disk_after(other.destination, other.send_time);
   };
   return has_lost_disk_since(ScenarioTime::min()) &&
@@ -133,7 +138,8 @@ bool may_be_unordered(const Evidence& evidence, const MessageRecord& message, No
 std::vector<bool> find_on_last_disks(const Evidence& evidence, EventType type) {
   DiskModel<std::vector<MessageNumber>> disks(evidence.field.get_node_count());
   for (const HistoryEvent& event : evidence.events) {
-    if (event.type == type && !event.is_unconfirmed) disks[event.node].push_back(event.value);
+    if (event.type == type && !event.is_unconfirmed && !event.is_standby)
+      disks[event.node].push_back(event.value);
     if (event.type != EventType::kFault) continue;
     // The history does not show which messages a corruption destroyed.
     const Step& step = evidence.run.get_steps()[event.value];
@@ -234,9 +240,11 @@ void check_acknowledged_stored(const Evidence& evidence, ViolationList& violatio
   for (const MessageRecord& message : evidence.messages) {
     const ScenarioTime ack_time = message.ack_time;
     if (!message.is_acknowledged() || message.delivery_time <= ack_time + lag) continue;
-    if (!are_ends_honest(evidence, message, ack_time)) continue;
+    if (!are_ends_honest(evidence, message, ack_time) ||
+        !truth.is_honest(message.acknowledger, ack_time))
+      continue;
     // A destination that stopped before its client read the message shows it when it runs again.
-    const NodeIndex destination = message.destination;
+    const NodeIndex destination = message.acknowledger;
     const bool was_interrupted =
         ack_time + lag > evidence.end_time ||
         !truth.is_active_throughout(destination, message.send_time, ack_time + lag);
@@ -259,10 +267,12 @@ void check_once_and_in_order(const Evidence& evidence, ViolationList& violations
     const NodeId node = evidence.field.get_id(event.node);
     InboxContents& inbox = inboxes[event.node];
     MessageNumber& mark = inbox.high_water_marks[event.peer];
-    if (!inbox.numbers.insert(event.value).second) {
+    if (!(event.is_standby ? inbox.standby_numbers : inbox.numbers).insert(event.value).second) {
       violations.add_violation("exactly_once", event.time, node,
                                "message {} from node {} was delivered again", event.value,
                                event.peer);
+    } else if (event.is_standby) {
+      continue;  // A standby's readings have no order, and the owner stores them too.
     } else if (!event.is_unordered &&
                is_needless_copy(evidence, evidence.messages[event.value], event.node, event.time)) {
       violations.add_violation("exactly_once", event.time, node,

@@ -23,8 +23,10 @@ void update_record(MessageRecord& message, const HistoryEvent& event) {
   if (event.type == EventType::kAck) message.ack_time = std::min(message.ack_time, event.time);
   if (event.type == EventType::kFail)
     message.failure_time = std::min(message.failure_time, event.time);
-  if (event.type == EventType::kDeliver && event.node == message.destination &&
-      event.detail == message.digest) {
+  if (event.type == EventType::kDeliver &&
+      (event.node == message.destination || event.is_standby) && event.detail == message.digest) {
+    if (!event.is_standby)
+      message.final_delivery_time = std::min(message.final_delivery_time, event.time);
     message.is_unordered |= event.is_unordered;
     message.delivery_time = std::min(message.delivery_time, event.time);
     if (message.outcome == SendOutcome::kUnconfirmed) message.outcome = SendOutcome::kAccepted;
@@ -39,8 +41,11 @@ void follow_move(const Field& field, const GroundTruth& truth, MessageRecord& re
   if (event.type == EventType::kSend) {
     reading.destination = truth.get_final_pump(reading.source);
   } else if (event.type == EventType::kAck) {
-    reading.destination = field.find_index(event.peer).value();
-  } else if (event.type == EventType::kDeliver && truth.is_honest(event.node, event.time) &&
+    const NodeIndex pump = field.find_index(event.peer).value();
+    if (!reading.is_delivered() && truth.has_had_pump(reading.source, pump, event.time))
+      reading.destination = pump;
+  } else if (event.type == EventType::kDeliver && !event.is_standby &&
+             truth.is_honest(event.node, event.time) &&
              truth.has_had_pump(reading.source, event.node, event.time)) {
     reading.destination = event.node;
   }
@@ -59,8 +64,12 @@ std::vector<MessageRecord> build_message_table(const Field& field, const History
     if (event.value >= messages.size()) continue;
     MessageRecord& message = messages[event.value];
     if (is_offer(event)) message = make_record(field, event);
-    if (!message.is_delivered() && truth.is_ever_moved(message.source)) {
+    if (message.final_delivery_time == kMaxTime && truth.is_ever_moved(message.source)) {
       follow_move(field, truth, message, event);
+    }
+    if (!message.is_acknowledged()) {
+      message.acknowledger = event.type == EventType::kAck ? field.find_index(event.peer).value()
+                                                           : message.destination;
     }
     update_record(message, event);
   }

@@ -22,13 +22,14 @@ bool is_unsettled(const MessageRecord& message) {
   return message.is_accepted() && !message.is_acknowledged() && !message.has_failed();
 }
 
-/// True if the message is still to be acknowledged, between nodes that end up connected.
+/// True if the message is still to be acknowledged, or to pass from a standby to its pump, between
+/// nodes that end up connected.
 bool is_outstanding(const Evidence& evidence, const MessageRecord& message) {
   // After a move, only the new pump can acknowledge a reading.
   const NodeIndex destination = message.kind == TrafficKind::kReading
                                     ? evidence.truth.get_final_pump(message.source)
                                     : message.destination;
-  return is_unsettled(message) &&
+  return (is_unsettled(message) || message.awaits_owner()) &&
          evidence.truth.get_phases().back().can_exchange_messages(message.source, destination) &&
          !evidence.truth.loses_disk_after(message.source, message.send_time);
 }
@@ -144,7 +145,7 @@ void check_eventual_delivery(const Evidence& evidence, ViolationList& violations
     };
     if (evidence.truth.loses_disk_after(message.source, message.send_time)) {
       exempt_message("because their sender lost its disk");
-    } else if (!is_outstanding(evidence, message)) {
+    } else if (!is_outstanding(evidence, message) && deadlines.get_deadline(message) == kMaxTime) {
       exempt_message("because their ends are not connected");
     } else if (is_draining[message.get_pump()]) {
       exempt_message("while " + deadlines.describe_overload(message.get_pump()));

@@ -24,8 +24,8 @@ std::string format_event_fields(const Evidence& evidence, const HistoryEvent& ev
                          event.value, kind, reason.dump());
     }
     case EventType::kDeliver:
-      return fmt::format(R"("source":{},"message":{},"digest":"{:016x}")", event.peer, event.value,
-                         event.detail);
+      return fmt::format(R"("source":{},"message":{},"digest":"{:016x}"{})", event.peer,
+                         event.value, event.detail, event.is_standby ? R"(,"standby":true)" : "");
     case EventType::kAck:
     case EventType::kFail:
       return fmt::format(R"("destination":{},"message":{})", event.peer, event.value);

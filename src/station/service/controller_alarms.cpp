@@ -110,6 +110,16 @@ std::optional<std::string> check_outboxes(const ControllerTable& table, WallTime
       ids.size(), kAlarmSilence.count(), kAlarmOutboxPercent, format_device_list(ids, sites));
 }
 
+std::optional<std::string> check_failover(const ControllerTable& table, const SiteIndex& sites) {
+  const auto ids =
+      find_unrevoked_ids(table, [](const ControllerEntry& entry) { return entry.is_on_standby; });
+  if (ids.empty()) return std::nullopt;
+  return fmt::format(
+      "{} controller(s) cannot reach their own pump and report to this standby ({}); it can close "
+      "their valves, but opens need `fieldmesh move`",
+      ids.size(), format_device_list(ids, sites));
+}
+
 std::optional<std::string> check_key_suspects(const ControllerTable& table, NodeId own_suspect,
                                               const SiteIndex& sites) {
   std::map<NodeId, int> report_counts{{own_suspect, 1}};

@@ -19,6 +19,7 @@ std::optional<std::string> check_clones(const ControllerTable& table, WallTime n
                                         const SiteIndex& sites);
 std::optional<std::string> check_outboxes(const ControllerTable& table, WallTime now,
                                           const SiteIndex& sites);
+std::optional<std::string> check_failover(const ControllerTable& table, const SiteIndex& sites);
 /// `own_suspect` is the pump's MeshStatus::key_suspect.
 std::optional<std::string> check_key_suspects(const ControllerTable& table, NodeId own_suspect,
                                               const SiteIndex& sites);

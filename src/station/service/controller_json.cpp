@@ -11,7 +11,7 @@ constexpr std::array kColumnNames{"id",          "site",         "x_m",
                                   "state",       "last_seen_us", "battery_percent",
                                   "epoch",       "replaced_ids", "valve",
                                   "valve_state", "block",        "diagnostics",
-                                  "spare"};
+                                  "spare",       "standby"};
 
 template <typename T>
 Json encode_optional(const std::optional<T>& value) {
@@ -77,6 +77,7 @@ Json encode_controller_row(NodeId id, const ControllerTable& table, const SiteIn
   row.push_back(site && site->id == id ? site->block : "");
   row.push_back(entry.diagnostics ? encode_diagnostics(*entry.diagnostics) : Json());
   row.push_back(entry.is_stored_spare);
+  row.push_back(entry.is_on_standby);
   return row;
 }
 

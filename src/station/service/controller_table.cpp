@@ -3,6 +3,7 @@
 #include "client/revocations.h"
 #include "host/json_document.h"
 #include "pump/controller_record.h"
+#include "station/system_wall_clock.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -75,8 +76,17 @@ ControllerTable load_controller_table(PumpClient& pump, const SqlitePumpStore& s
   for (const ControllerRow& row : rows) {
     const Site* site = sites.find_site(row.id);
     const bool has_left = site && has_left_pump(row.id, *site, table);
-    (has_left ? table.former_entries : table.entries)[row.id] =
-        make_entry(parse_controller_row(row), digest);
+    const ControllerRecord record = parse_controller_row(row);
+    ControllerEntry entry = make_entry(record, digest);
+    // Without a site list, only the controller's report shows whose it is.
+    const NodeId reported_pump_id = record.report.provisioned_pump_id;
+    const bool is_foreign =
+        reported_pump_id != kNoNode && record.is_secondary &&
+        resolve_pump(table.assignments, row.id, reported_pump_id) != table.pump_id;
+    entry.is_on_standby = is_foreign && record.is_on_standby(get_system_time());
+    const bool is_former = (site ? has_left : is_foreign) && !entry.is_on_standby;
+    if (entry.is_on_standby) table.former_entries.erase(row.id);
+    (is_former ? table.former_entries : table.entries)[row.id] = entry;
   }
   for (auto* entries : {&table.entries, &table.former_entries}) {
     for (auto& [id, entry] : *entries) {

@@ -25,6 +25,8 @@ struct ControllerEntry {
   bool has_inventory = false;
   /// A spare that this pump has never heard. Nothing waits for it.
   bool is_stored_spare = false;
+  /// Another pump's controller, which reports to this one as its standby.
+  bool is_on_standby = false;
 };
 
 struct ControllerTable {

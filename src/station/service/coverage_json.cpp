@@ -15,8 +15,8 @@ constexpr std::size_t kMaxCoveragePageSize = 10'000;
 /// A page also ends with the controller that reaches this many intervals, which bounds its memory.
 constexpr std::size_t kMaxPageIntervalCount = 10'000;
 /// By CoverageState, and then for StoredInterval::is_pruned.
-constexpr std::array<std::string_view, 6> kCoverageStateNames{"complete", "pending",    "elsewhere",
-                                                              "missing",  "unverified", "pruned"};
+constexpr std::array<std::string_view, 7> kCoverageStateNames{
+    "complete", "pending", "elsewhere", "missing", "unverified", "standby", "pruned"};
 
 struct CoverageQuery {
   std::optional<SiteSelection> site;

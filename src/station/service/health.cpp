@@ -187,6 +187,7 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
                  : Message(),
        has_table && has_database},
       {"replaced_not_revoked", "warning", check_replaced_devices(health), has_table},
+      {"failover_active", "warning", check_failover(controllers, sites), has_table},
       {"moves_pending", "warning", check_pending_moves(health), has_table},
       {"mqtt_down", "warning", check_bridge(health)},
       {"retention_failed", "warning", health.retention_error}};

@@ -16,7 +16,7 @@ int get_http_status(std::string_view code) {
       {"limit_exceeded", 503},     {"timed_out", 504},        {"connection_lost", 504},
       {"no_answer", 504},          {"not_replicated", 504},   {"superseded", 409},
       {"identity_cloned", 409},    {"moves_superseded", 409}, {"outcome_unknown", 504},
-      {"version_conflict", 412},   {"open_limit", 409}};
+      {"version_conflict", 412},   {"open_limit", 409},       {"standby_only", 409}};
   const auto entry = statuses.find(code);
   return entry == statuses.end() ? 400 : entry->second;
 }

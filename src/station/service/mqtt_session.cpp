@@ -311,6 +311,7 @@ std::optional<MqttMessage> MqttSession::encode_event(const Database& database,
   const std::string device = fmt::to_string(message.source);
   if (message.kind != MessageKind::kValve) {
     const char* event = message.kind == MessageKind::kUnordered ? "unordered" : "up";
+    if (message.kind == MessageKind::kStandby) event = "standby";
     return make_event(device, event, encode_reading(stored, sites));
   }
   const auto report = parse_valve_report(message.payload);

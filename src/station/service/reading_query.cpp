@@ -100,6 +100,10 @@ ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIn
         throw ServiceError(kBadRequest, "order must be oldest or newest");
       }
       query.filter.is_newest_first = text == "newest";
+    } else if (name == "standby") {
+      if (text != "true" && text != "false")
+        throw ServiceError(kBadRequest, "standby must be true or false");
+      query.includes_standby = text == "true";
     } else if (name != "boot") {
       throw ServiceError(kBadRequest, "unknown parameter {}", name);
     }
@@ -134,6 +138,7 @@ std::vector<StoredMessage> query_readings(const Database& database, const SiteIn
   while (true) {
     std::vector<StoredMessage> messages = query_inbox(database, query.filter);
     for (StoredMessage& stored : messages) {
+      if (stored.message.kind == MessageKind::kStandby && !query.includes_standby) continue;
       bound_send_time(database, sites, stored);
       if (query.site && find_installation(stored, sites).key != query.site->key) continue;
       if (stored.message.kind != MessageKind::kValve) readings.push_back(stored);
@@ -181,7 +186,8 @@ Json encode_reading(const StoredMessage& reading, const SiteIndex& sites) {
           {"message_id", client::format_message_id(message.id)},
           {"payload", encode_hex(message.payload)},
           {"text", text ? Json(*text) : Json()},
-          {"unordered", message.kind == MessageKind::kUnordered}};
+          {"unordered", message.kind == MessageKind::kUnordered},
+          {"standby", message.kind == MessageKind::kStandby}};
 }
 
 }  // namespace fieldmesh::station

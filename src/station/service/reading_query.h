@@ -16,6 +16,8 @@ struct ReadingQuery {
   std::optional<SiteSelection> site;
   /// Set if the client continues after this message, and therefore expects every later one.
   std::optional<InboxCursor> resume_cursor;
+  /// Also selects the readings that this pump has stored as a standby.
+  bool includes_standby = false;
 };
 
 using QueryParameters = std::multimap<std::string, std::string>;

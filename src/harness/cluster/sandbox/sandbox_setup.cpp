@@ -39,6 +39,10 @@ Result<std::vector<Site>> generate_sites(const harness::Scenario& scenario) {
                      .position = SitePosition{node.position.x_m, node.position.y_m},
                      .pump_id = node.pump_id});
   }
+  StandbyMap standbys = scenario.field.has_standbys ? choose_standbys(sites, {}) : StandbyMap{};
+  for (Site& site : sites) {
+    if (site.role == Role::kPump) site.standby_ids = standbys[site.id];
+  }
   return sites;
 }
 
@@ -89,9 +93,12 @@ Result<SandboxConfig> generate_sandbox(const MeshDirectory& directory,
   SystemEntropy entropy;
   FIELDMESH_TRY_ASSIGN(const Authority authority, create_authority(directory, sites, entropy));
   for (const Site& site : sites) {
-    FIELDMESH_TRY(add_sandbox_node(
-        directory, config, authority.issue_identity(entropy, site.id, site.role, site.pump_id),
-        {site.position->x_m, site.position->y_m}));
+    Identity identity = authority.issue_identity(entropy, site.id, site.role, site.pump_id);
+    if (site.role == Role::kController)
+      identity.standbys =
+          to_standbys(std::ranges::find(sites, site.pump_id, &Site::id)->standby_ids);
+    FIELDMESH_TRY(
+        add_sandbox_node(directory, config, identity, {site.position->x_m, site.position->y_m}));
   }
   return config;
 }

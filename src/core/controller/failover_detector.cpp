@@ -1,0 +1,105 @@
+#include "core/controller/failover_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fieldmesh {
+namespace {
+
+/// Longer than a pump's restart, and than the mesh needs for a path around a fault or an insider.
+constexpr Duration kFailoverTimeout = 45s;
+/// An overloaded pump answers within this many of its recent round trips.
+constexpr int kSilentRoundTripCount = 6;
+/// After a cold start or an outage of all pumps, every controller has a handshake or a backlog.
+constexpr Duration kRecoveryAllowance = 40s;
+constexpr Duration kSilentOwnerRetryInterval = 30s;
+/// A shorter loss of a route is taken for a repair.
+constexpr Duration kMinRouteLoss = 10s;
+/// Spreads the handshakes of a pump's controllers.
+constexpr Duration kFailoverSpread = 10s;
+/// Just above the reading interval, so that a controller with readings sends no probe.
+constexpr Duration kMaxOpenValveSilence = 35s;
+constexpr Duration kOwnerProbeInterval = 10s;
+
+}  // namespace
+
+void FailoverDetector::reset_state() {
+  is_active_ = false;
+  is_recovering_ = true;
+  silent_since_.reset();
+  answered_at_ = context_.clock.get_time();
+}
+
+void FailoverDetector::update_state(const OwnerState& owner) {
+  const Instant now = context_.clock.get_time();
+  if (std::exchange(answer_count_, owner.answer_count) != owner.answer_count) {
+    answered_at_ = now;
+    is_recovering_ = false;
+    silent_since_.reset();
+    if (owner.has_caught_up) is_active_ = false;
+  }
+  if (standbys_.empty()) is_active_ = false;
+  // An idle controller expects no answer, unless it has to know whether its owner is alive.
+  const bool needs_probes = !standbys_.empty() && (is_active_ || owner.is_valve_open);
+  const Instant first_probe_at = needs_probes ? answered_at_ + kMaxOpenValveSilence : kNever;
+  if (probe_at_ == kNever || probe_at_ < first_probe_at) probe_at_ = first_probe_at;
+  const bool is_silent = owner.unreachable_since || owner.is_answer_due || now >= first_probe_at;
+  if (is_active_ || standbys_.empty() || !is_silent) silent_since_.reset();
+  if (!is_active_ && !standbys_.empty() && is_silent && !silent_since_) silent_since_ = now;
+  track_standbys();
+  timeout_at_ = compute_timeout(owner);
+  if (now < timeout_at_) return;
+  is_active_ = true;
+  silent_since_.reset();
+  timeout_at_ = kNever;
+}
+
+bool FailoverDetector::take_probe() {
+  const Instant now = context_.clock.get_time();
+  if (now < probe_at_) return false;
+  probe_at_ = now + kOwnerProbeInterval;
+  return true;
+}
+
+Instant FailoverDetector::get_retry_time(Instant sent_at) const {
+  const bool is_silent =
+      is_active_ && sent_at >= std::max(answered_at_, changed_at_) + kFailoverTimeout;
+  return is_silent ? sent_at + kSilentOwnerRetryInterval : Instant{};
+}
+
+Instant FailoverDetector::get_deadline() const {
+  if (silent_since_ && is_standby_reachable() == standbys_lost_at_.has_value()) return Instant{};
+  return std::min(timeout_at_, probe_at_);
+}
+
+bool FailoverDetector::is_standby_reachable() const {
+  return std::ranges::any_of(standbys_,
+                             [this](NodeId id) { return context_.network.is_reachable(id); });
+}
+
+void FailoverDetector::track_standbys() {
+  const Instant now = context_.clock.get_time();
+  if (silent_since_ && !is_standby_reachable()) {
+    if (!standbys_lost_at_) standbys_lost_at_ = now;
+    return;
+  }
+  const Instant lost_at = std::exchange(standbys_lost_at_, std::nullopt).value_or(now);
+  if (!silent_since_ || now - lost_at < kMinRouteLoss) return;
+  silent_since_ = now;
+  is_recovering_ = true;
+}
+
+Instant FailoverDetector::compute_timeout(const OwnerState& owner) const {
+  if (!silent_since_ || standbys_lost_at_) return kNever;
+  const Duration answer_timeout = is_recovering_ ? kFailoverTimeout + kRecoveryAllowance
+                                                 : kSilentRoundTripCount * owner.round_trip;
+  Instant timeout_at = *silent_since_ + std::max(kFailoverTimeout, answer_timeout);
+  if (owner.unreachable_since) {
+    timeout_at = std::min(timeout_at, std::max(*silent_since_ + kFailoverTimeout,
+                                               *owner.unreachable_since + kMinRouteLoss));
+  }
+  // The public key is uniformly distributed.
+  return timeout_at + kFailoverSpread * context_.identity.certificate.public_key[0] / 256;
+}
+
+}  // namespace fieldmesh

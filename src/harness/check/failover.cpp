@@ -1,0 +1,74 @@
+#include "harness/check/failover.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+constexpr Duration kFailoverLimit = 120s;
+/// After a cold start, a heal or a fault, a standby first needs a route.
+constexpr Duration kStandbyRouteLimit = 60s;
+
+std::vector<NodeIndex> list_standby_nodes(const Evidence& evidence, NodeIndex controller) {
+  std::vector<NodeIndex> nodes;
+  for (const NodeId id : evidence.run.get_standbys(controller))
+    nodes.push_back(evidence.field.find_index(id).value());
+  return nodes;
+}
+
+/// True if an order signed by `time` has moved the controllers of `pump` to one that `is_match`.
+bool is_pump_lent(const Evidence& evidence, NodeIndex pump, ScenarioTime time, auto is_match) {
+  return std::ranges::any_of(evidence.run.get_steps(), [&](const Step& step) {
+    if (step.time > time || step.pumps.empty()) return false;
+    const StoredOrder order(parse_order(step.order.bytes).value(), step.order.bytes);
+    const NodeId id = evidence.field.get_id(pump);
+    const NodeId new_id = resolve_pump(read_assignments(order), id, id);
+    return new_id != id && is_match(evidence.field.find_index(new_id).value());
+  });
+}
+
+}  // namespace
+
+bool has_had_standby(const Evidence& evidence, NodeIndex controller, NodeIndex pump,
+                     ScenarioTime time) {
+  return std::ranges::any_of(list_standby_nodes(evidence, controller), [&](NodeIndex standby) {
+    return standby == pump ||
+           is_pump_lent(evidence, standby, time, [pump](NodeIndex other) { return other == pump; });
+  });
+}
+
+ScenarioTime find_failover_deadline(const Evidence& evidence, const MessageRecord& reading,
+                                    const std::function<bool(NodeIndex)>& can_take_load) {
+  const NodeIndex controller = reading.source;
+  const std::vector<NodeIndex> standbys = list_standby_nodes(evidence, controller);
+  const auto is_unreliable = [&](NodeIndex standby) {
+    return evidence.truth.is_ever_stolen(standby) || !can_take_load(standby) ||
+           is_pump_lent(evidence, standby, kMaxTime, [](NodeIndex) { return true; });
+  };
+  if (evidence.truth.is_ever_moved(controller) || std::ranges::any_of(standbys, is_unreliable))
+    return kMaxTime;
+
+  ScenarioTime deadline = kMaxTime;
+  std::vector<NodeIndex> previous_standbys;
+  for (const Phase& phase : evidence.truth.get_phases()) {
+    if (phase.start > deadline) break;
+    std::vector<NodeIndex> connected = standbys;
+    std::erase_if(connected, [&](NodeIndex standby) {
+      return !phase.can_exchange_messages(controller, standby);
+    });
+    const bool is_new_route =
+        std::exchange(previous_standbys, connected) != connected ||
+        phase.restarts_node(controller) ||
+        std::ranges::any_of(connected, std::bind_front(&Phase::restarts_node, &phase));
+    if (connected.empty() || phase.are_connected(controller, reading.destination)) {
+      deadline = kMaxTime;
+    } else if (is_new_route || deadline == kMaxTime) {
+      deadline =
+          std::max(reading.send_time, phase.start + (is_new_route ? kStandbyRouteLimit : 0s)) +
+          kFailoverLimit;
+    } else if (!phase.step->has_order()) {
+      deadline = std::max(deadline, phase.start + kStandbyRouteLimit);
+    }
+  }
+  return deadline;
+}
+
+}  // namespace fieldmesh::harness
