@@ -10,12 +10,19 @@ constexpr unsigned kMaxRepeatCount = 3;
 constexpr unsigned kMaxClockRetryCount = 2;
 /// How long an unordered range may delay a new message. Each interruption costs about two pages.
 constexpr Duration kUnorderedTimeSlice = 10s;
+/// All controllers of a dead pump reach their standby within about this time. Their second
+/// readings wait that long, so that they delay no handshake and no older reading.
+constexpr Duration kFirstStandbyInterval = 40s;
+/// Two thirds of the reading interval, so the backlog shrinks.
+constexpr Duration kStandbyInterval = 20s;
 
 }  // namespace
 
 void RangeSender::start_session(const ResumePoint& resume_point) {
   request_ = {};
   highest_echo_ = 0;
+  paced_until_ = {};
+  paced_begin_ = {};
   clock_retry_count_ = 0;
   window_.record_round_trip(context_.clock.get_time() - session_.get_last_send_time());
   last_ordered_ = resume_point.id;
@@ -157,9 +164,17 @@ void RangeSender::send_next_segment() {
     return window_.record_send();
   }
   if (!send_message(get_sent_count(), SegmentPriority::kNormal)) return;
+  if (context_.pump_id == outbox_.get_standby_id()) pace_standby_messages();
   if (is_range_open_) return window_.record_send();
   ++early_count_;
   session_.ignore_last_reject();  // The pump cannot open it before the page.
+}
+
+void RangeSender::pace_standby_messages() {
+  const SequenceNumber next = get_head().sequence + get_sent_count() + 1;
+  if (next <= paced_begin_ || !window_.is_path_queueing()) return;
+  const bool is_first = std::exchange(paced_begin_, next) == SequenceNumber{};
+  paced_until_ = context_.clock.get_time() + (is_first ? kFirstStandbyInterval : kStandbyInterval);
 }
 
 std::size_t RangeSender::get_backlog_count() const {
@@ -169,7 +184,9 @@ std::size_t RangeSender::get_backlog_count() const {
 
 Instant RangeSender::get_send_time() const {
   if (!has_unsent_segment()) return kNever;
-  return is_range_open_ ? window_.get_send_time() : Instant{};
+  const Instant time = is_range_open_ ? window_.get_send_time() : Instant{};
+  const bool is_paced = !is_page_due() && get_head().sequence + get_sent_count() >= paced_begin_;
+  return is_paced ? std::max(time, paced_until_) : time;
 }
 
 bool RangeSender::has_unsent_segment() const {

@@ -76,6 +76,8 @@ class RangeSender {
   bool is_page_only_clock_sample() const;
   /// When the next page or message may be sent, or kNever if there is none.
   Instant get_send_time() const;
+  /// Delays the message after the one that is being sent to a standby, if the path is queueing.
+  void pace_standby_messages();
   /// Returns false if a later answer has overtaken this one.
   bool record_answer(std::uint16_t echo, bool is_behind);
   /// Takes a request for the current page.
@@ -111,6 +113,9 @@ class RangeSender {
   /// The end of the log at the last prioritize_backlog().
   SequenceNumber backlog_end_{};
   Instant range_opened_at_{};
+  /// The messages from `paced_begin_` on wait until `paced_until_`. Zero at a session's start.
+  Instant paced_until_{};
+  SequenceNumber paced_begin_{};
   /// UpHeader::counter of the current page's first transmission.
   std::uint32_t page_counter_ = 0;
   std::uint32_t answer_count_ = 0;

@@ -33,6 +33,7 @@ class SendWindow {
   /// slow round trip is not enough, because a segment may have waited for the end of an outage.
   Duration scale_interval(Duration interval) const;
   Duration get_latest_round_trip() const { return latest_round_trips_[0]; }
+  bool is_path_queueing() const { return is_queueing(latest_round_trips_[0]); }
   /// True if the oldest message in flight is lost, given that the peer lacks it and has a segment
   /// that was sent `echo_age` ago.
   bool is_loss_proven(Duration echo_age) const;
