@@ -94,6 +94,30 @@ TEST_F(FailoverTest, OutageOfAllPumpsCausesNoFailoverAtItsEnd) {
   EXPECT_THAT(standby.transport->list_controllers(), IsEmpty());
 }
 
+TEST_F(FailoverTest, OutageOfAllPumpsEndsAFailover) {
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  path.settings.is_reachable = false;
+  send_readings(20);
+  path.settings.is_reachable = true;
+  send_readings(1);
+  path.unreachable_ids = {};
+  send_readings(1);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 3));
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 25));
+}
+
+TEST_F(FailoverTest, BacklogToAQueueingStandbyIsPaced) {
+  path.unreachable_ids = {kPumpId};
+  path.settings.latency = 4s;
+  controller.send_messages(3);
+  while (standby.read_numbers(MessageKind::kStandby).empty()) run_for(1s);
+  run_for(35s);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby).size(), 1U);
+  run_for(30s);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby).size(), 3U);
+}
+
 TEST_F(FailoverTest, SecondStandbyReplacesASilentOne) {
   path.unreachable_ids = {kPumpId};
   send_readings(3);

@@ -68,7 +68,7 @@ Instant FailoverDetector::get_retry_time(Instant sent_at) const {
 }
 
 Instant FailoverDetector::get_deadline() const {
-  if (silent_since_ && is_standby_reachable() == standbys_lost_at_.has_value()) return Instant{};
+  if (needs_standby() && is_standby_reachable() == standbys_lost_at_.has_value()) return Instant{};
   return std::min(timeout_at_, probe_at_);
 }
 
@@ -79,12 +79,13 @@ bool FailoverDetector::is_standby_reachable() const {
 
 void FailoverDetector::track_standbys() {
   const Instant now = context_.clock.get_time();
-  if (silent_since_ && !is_standby_reachable()) {
+  if (needs_standby() && !is_standby_reachable()) {
     if (!standbys_lost_at_) standbys_lost_at_ = now;
     return;
   }
   const Instant lost_at = std::exchange(standbys_lost_at_, std::nullopt).value_or(now);
-  if (!silent_since_ || now - lost_at < kMinRouteLoss) return;
+  if (!needs_standby() || now - lost_at < (is_active_ ? kFailoverTimeout : kMinRouteLoss)) return;
+  is_active_ = false;
   silent_since_ = now;
   is_recovering_ = true;
 }

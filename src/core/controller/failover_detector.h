@@ -43,6 +43,7 @@ class FailoverDetector {
   Instant get_deadline() const;
 
  private:
+  bool needs_standby() const { return silent_since_ || is_active_; }
   bool is_standby_reachable() const;
   /// Restarts the silence after an outage of all standbys, which the owner has probably shared.
   void track_standbys();
@@ -51,7 +52,7 @@ class FailoverDetector {
   const TransportContext& context_;
   const Standbys& standbys_;
   std::optional<Instant> silent_since_;
-  /// Set while the owner is silent and no standby has a route.
+  /// Set while needs_standby() and no standby has a route.
   std::optional<Instant> standbys_lost_at_;
   Instant answered_at_{};
   Instant changed_at_{};
