@@ -157,6 +157,8 @@ UpControl SecondarySession::take_page_control() {
 }
 
 void SecondarySession::send_next_segment() {
+  // A standby has owed no answer until now.
+  if (is_on_standby() && session_.is_open() && ranges_.is_idle()) restart_timeout({});
   if (!session_.is_open()) {
     session_.send_hello();
   } else if (valve_.is_status_due(context_.pump_id)) {

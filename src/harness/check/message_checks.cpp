@@ -345,7 +345,9 @@ void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
     const bool is_backfill_over =
         last_phase.can_exchange_messages(controller, *pump) &&
         last_phase.can_exchange_messages(controller, truth.get_final_pump(controller)) &&
-        std::max({last_phase.start, last_refill_times[controller], message->awaits_owner() ? message->delivery_time : last_phase.start}) + kBackfillTimeout <
+        std::max({last_phase.start, last_refill_times[controller],
+                  message->awaits_owner() ? message->delivery_time : last_phase.start}) +
+                kBackfillTimeout <
             evidence.end_time;
     if (!is_refill_over && !is_backfill_over) {
       if (message->is_acknowledged()) {
