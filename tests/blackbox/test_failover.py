@@ -28,10 +28,9 @@ def export_texts(station, *arguments):
 
 
 def test_standby_serves_a_dead_pumps_controllers_until_it_returns(
-    browser, station, local_mesh, run_on_node, tmp_path, monkeypatch
+    browser, station, local_mesh, run_on_node, tmp_path
 ):
     local_mesh.start_nodes(LEAF, OLD_PUMP)
-    monkeypatch.setattr(test_station_mqtt, "EVENT_NAMES", (*test_station_mqtt.EVENT_NAMES, "standby"))
     broker = test_station_mqtt.Broker(station, tmp_path)
     local_mesh.resources.callback(broker.client.loop_stop)
     broker.start_bridge()

@@ -13,7 +13,7 @@ from local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
 from paho.mqtt.client import Client
 
 DEVICE_TOPIC = f"application/{PUMP}/device/{RELAY}"
-EVENT_NAMES = ("up", "unordered", "valve", "response", "conn")
+EVENT_NAMES = ("up", "unordered", "standby", "valve", "response", "conn")
 
 
 class Broker:

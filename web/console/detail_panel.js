@@ -169,7 +169,8 @@ export class DetailPanel {
     const controller = this.findController();
     getElement("valve-controls", HTMLFieldSetElement).disabled =
       !controller || controller.state === "revoked";
-    getElement("open-valve", HTMLButtonElement).disabled = Boolean(controller && controller.standby);
+    getElement("open-valve", HTMLButtonElement).disabled =
+      Boolean(controller && controller.standby);
     const hadDeparted = this.hasDeparted;
     this.hasDeparted = !controller;
     if (this.hasDeparted !== hadDeparted) this.clearHistory();
