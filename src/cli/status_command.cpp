@@ -19,6 +19,10 @@ std::string describe_status(const client::Status& status) {
     add_line("Warning",
              fmt::format("device {} keeps offering other network keys", status.key_suspect));
   }
+  for (const client::RouteSuspect& suspect : status.route_suspects) {
+    add_line("Warning", fmt::format("device {} drops packets, according to {}", suspect.node,
+                                    fmt::join(suspect.reporters, ", ")));
+  }
   add_line("Revoked ids", status.revoked_count);
   if (status.are_revocations_unconfirmed) {
     add_line("Witnesses", fmt::format("{} of {}; revocations unconfirmed", status.witness_count,

@@ -113,6 +113,12 @@ struct Route {
   double expected_transmissions = 0;
 };
 
+/// A device that does not deliver the packets that its neighbours hand to it.
+struct RouteSuspect {
+  NodeId node{};
+  std::vector<NodeId> reporters;
+};
+
 struct Status {
   NodeId node{};
   Role role{};
@@ -124,6 +130,8 @@ struct Status {
   std::uint32_t rotation_count = 0;
   bool is_reconciled = false;
   NodeId key_suspect{};
+  /// Pumps only. Those with the most reporters come first.
+  std::vector<RouteSuspect> route_suspects;
   std::size_t neighbor_count = 0;
   std::vector<Route> routes;
   std::size_t queued_packet_count = 0;

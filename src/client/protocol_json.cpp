@@ -242,6 +242,14 @@ void from_json(const Json& json, Route& route) {
   route = {json.at("pump"), json.at("next_hop"), json.at("expected_transmissions")};
 }
 
+void to_json(Json& json, const RouteSuspect& suspect) {
+  json = {{"node", suspect.node}, {"reporters", suspect.reporters}};
+}
+
+void from_json(const Json& json, RouteSuspect& suspect) {
+  suspect = {json.at("node"), json.at("reporters")};
+}
+
 void to_json(Json& json, const Status& status) {
   json = {{"node", status.node},
           {"role", get_role_name(status.role)},
@@ -253,6 +261,7 @@ void to_json(Json& json, const Status& status) {
           {"rotation_count", status.rotation_count},
           {"reconciled", status.is_reconciled},
           {"key_suspect", status.key_suspect == kNoNode ? Json() : Json(status.key_suspect)},
+          {"route_suspects", status.route_suspects},
           {"missing_orders", status.is_missing_orders},
           {"quarantined", status.is_quarantined},
           {"revocations_unconfirmed", status.are_revocations_unconfirmed},
@@ -279,6 +288,7 @@ void from_json(const Json& json, Status& status) {
             .key_suspect = json.value("key_suspect", Json()).is_null()
                                ? kNoNode
                                : json.at("key_suspect").get<NodeId>(),
+            .route_suspects = json.value("route_suspects", Json::array()),
             .neighbor_count = json.at("neighbor_count"),
             .routes = json.at("routes"),
             .queued_packet_count = json.at("queued_packet_count"),

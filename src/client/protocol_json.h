@@ -32,6 +32,7 @@ void to_json(Json& json, const InboxItem& item);
 void to_json(Json& json, const InboxResult& result);
 void to_json(Json& json, const SubmitResult& result);
 void to_json(Json& json, const Route& route);
+void to_json(Json& json, const RouteSuspect& suspect);
 void to_json(Json& json, const Status& status);
 void to_json(Json& json, const Event& event);
 
@@ -42,6 +43,7 @@ void from_json(const Json& json, InboxItem& item);
 void from_json(const Json& json, InboxResult& result);
 void from_json(const Json& json, SubmitResult& result);
 void from_json(const Json& json, Route& route);
+void from_json(const Json& json, RouteSuspect& suspect);
 void from_json(const Json& json, Status& status);
 void from_json(const Json& json, Event& event);
 

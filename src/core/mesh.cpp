@@ -18,15 +18,17 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       monitor_(environment_, links_, handshake_, reconciler_),
       dissemination_(environment_, links_, key_manager_, order_fetcher_, reconciler_, monitor_),
       advertiser_(environment_, links_, revocations, routes_),
-      router_(environment_, links_, monitor_, revocations, routes_, advertiser_),
+      router_(environment_, links_, monitor_, revocations, routes_, advertiser_, suspicions_),
       beacon_receiver_(environment_, links_, handshake_, monitor_, router_, routes_),
       reverse_paths_(links_.neighbors, tables.reverse_paths),
       path_search_(environment_, links_, revocations),
       next_hops_(environment_, links_, routes_, reverse_paths_),
       forwarder_(environment_, links_, confirmer_, revocations, router_, reverse_paths_,
-                 path_search_, next_hops_, client, tables.packets),
+                 path_search_, next_hops_, client, route_checker_, tables.packets),
       receipt_relay_(environment_, links_, confirmer_, revocations, next_hops_, client,
-                     tables.receipts) {
+                     tables.receipts),
+      route_checker_(environment_, links_, revocations, routes_, suspicions_, router_,
+                     reverse_paths_, forwarder_, tables.route_checks) {
   using enum TrafficClass;
   TransmitScheduler& scheduler = links_.scheduler;
   scheduler.add_source(dissemination_.wave, kKey);
@@ -39,6 +41,7 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
   scheduler.add_source(router_, kControl, Readiness::kReconciled);
   scheduler.add_source(advertiser_, kControl);
   scheduler.add_source(confirmer_, kData);
+  scheduler.add_source(route_checker_, kData, Readiness::kReconciled);
   scheduler.add_source(path_search_, kData, Readiness::kReconciled);
   scheduler.add_source(receipt_relay_, kData, Readiness::kReconciled);
   scheduler.add_source(forwarder_, kData, Readiness::kReconciled);
@@ -52,6 +55,7 @@ Instant Mesh::run_timers() {
   monitor_.set_has_route(routes_.get_routes()[0].is_reachable());
   deadline = std::min(deadline, monitor_.run_timers(now));
   dispatch_link_events();
+  deadline = std::min(deadline, route_checker_.run_timers(now));
   deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
                        reverse_paths_.run_timers(now)});
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
@@ -114,7 +118,8 @@ void Mesh::handle_state_change() {
   router_.handle_state_change();
   advertiser_.handle_state_change();
   reverse_paths_.handle_state_change();
-  forwarder_.drop_revoked_packets();
+  forwarder_.handle_state_change();
+  route_checker_.handle_state_change();
   receipt_relay_.handle_state_change();
   replica_tracker_.handle_state_change();
   client_.handle_state_change();
@@ -188,6 +193,7 @@ MeshStatus Mesh::get_status() const {
                     .is_missing_orders = revocations_.is_missing_orders(),
                     .is_reconciled = reconciler_.is_reconciled(),
                     .key_suspect = key_manager_.get_key_suspect(),
+                    .suspect_reports = route_checker_.get_reports(),
                     .queued_packet_count = forwarder_.get_queue().size(),
                     .drop_counts = environment_.get_drop_counts()};
   if (links_.keys.has_key()) status.key_commitment = links_.keys.get_adopted_key().commitment;

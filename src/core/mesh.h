@@ -7,6 +7,7 @@
 #include "core/mesh_memory.h"
 #include "core/mesh_status.h"
 #include "core/routing/beacon_receiver.h"
+#include "core/routing/route_checker.h"
 
 namespace fieldmesh {
 
@@ -42,6 +43,9 @@ class Mesh final : public Network, private EpochListener {
     return forwarder_.get_queue().has_own_capacity(/*is_expedited=*/true);
   }
   bool send_segment(NodeId destination, ByteView segment, SegmentPriority priority) override;
+  void report_timeout(NodeId peer, unsigned timeout_count) override {
+    forwarder_.report_timeout(peer, timeout_count);
+  }
   Replicas poll_replicas() {
     return replica_tracker_.poll_replicas({}, /*accepts_unconfirmed=*/true);
   }
@@ -93,6 +97,7 @@ class Mesh final : public Network, private EpochListener {
   Dissemination dissemination_;
   RouteTable routes_;
   Advertiser advertiser_;
+  SuspicionTable suspicions_{environment_, routes_};
   Router router_;
   BeaconReceiver beacon_receiver_;
   ReversePaths reverse_paths_;
@@ -100,6 +105,7 @@ class Mesh final : public Network, private EpochListener {
   NextHops next_hops_;
   Forwarder forwarder_;
   ReceiptRelay receipt_relay_;
+  RouteChecker route_checker_;
   ReplicaTracker replica_tracker_{environment_, links_.neighbors, revocations_, monitor_};
   /// Acknowledged frames under a key that has not arrived yet. The oldest is dropped.
   StaticVector<FrameBuffer, kMaxBurstFrameCount> deferred_frames_;

@@ -5,6 +5,7 @@
 
 #include "core/epoch/revocation_log.h"
 #include "core/mesh_settings.h"
+#include "core/routing/suspect_report.h"
 
 namespace fieldmesh {
 
@@ -24,6 +25,8 @@ struct MeshStatus {
   bool is_reconciled = false;
   /// The neighbour that keeps showing better keys.
   NodeId key_suspect = kNoNode;
+  /// Pumps only. Valid until the next call that changes the node.
+  std::span<const SuspectReport> suspect_reports;
   std::size_t neighbor_count = 0;
   std::size_t queued_packet_count = 0;
   /// The other pumps that are reachable.

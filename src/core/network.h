@@ -59,6 +59,9 @@ class Network {
   /// Queues at most kMaxSegmentBytes. Returns false unless both conditions above hold.
   [[nodiscard]] virtual bool send_segment(NodeId destination, ByteView segment,
                                           SegmentPriority priority) = 0;
+  /// `peer` has not answered for `timeout_count` retransmission timeouts in a row. Call it before
+  /// the retry, which then makes the relays look for a node that drops it.
+  virtual void report_timeout(NodeId /*peer*/, unsigned /*timeout_count*/) {}
   /// As Node::poll_replicas(), but without `ignored_ids`, which are sorted, and without the
   /// neighbours whose own state is unconfirmed.
   virtual Replicas poll_witnesses(std::span<const NodeId> ignored_ids) = 0;

@@ -1,9 +1,24 @@
 #include "daemon/methods.h"
 
+#include <set>
+
 #include "host/assignment_map.h"
 
 namespace fieldmesh::daemon {
 namespace {
+
+std::vector<client::RouteSuspect> group_suspect_reports(std::span<const SuspectReport> reports) {
+  std::map<NodeId, std::set<NodeId>> reporter_ids;
+  for (const SuspectReport& report : reports)
+    reporter_ids[report.suspect_id].insert(report.reporter_id);
+  std::vector<client::RouteSuspect> suspects;
+  suspects.reserve(reporter_ids.size());
+  for (const auto& [id, ids] : reporter_ids) suspects.push_back({id, {ids.begin(), ids.end()}});
+  std::ranges::stable_sort(suspects, std::greater<>(), [](const client::RouteSuspect& suspect) {
+    return suspect.reporters.size();
+  });
+  return suspects;
+}
 
 /// The reply's envelope with the longest request id, and the fields that a page gets last.
 constexpr std::size_t kReplyOverheadBytes = 80;
@@ -23,6 +38,7 @@ client::Status get_status(NodeHost& host, const Request& request) {
                         .rotation_count = mesh.state.rotation_count,
                         .is_reconciled = mesh.is_reconciled,
                         .key_suspect = mesh.key_suspect,
+                        .route_suspects = group_suspect_reports(mesh.suspect_reports),
                         .neighbor_count = mesh.neighbor_count,
                         .queued_packet_count = mesh.queued_packet_count,
                         .queued_message_count = node.queued_message_count,

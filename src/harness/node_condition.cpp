@@ -1,16 +1,11 @@
 #include "harness/node_condition.h"
 
-#include <algorithm>
-
 namespace fieldmesh::harness {
 
 void NodeCondition::apply_step(const Step& step) {
   switch (step.action) {
     case Action::kSteal:
       is_stolen = true;
-      falsifies_routes = std::ranges::any_of(step.attacks, [](Attack attack) {
-        return attack == Attack::kSinkhole || attack == Attack::kImpersonate;
-      });
       break;
     case Action::kKill:
     case Action::kRestart:

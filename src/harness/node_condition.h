@@ -9,8 +9,6 @@ struct NodeCondition {
   bool is_stopped = false;
   bool is_paused = false;
   bool is_stolen = false;
-  /// Its attacks falsify routes, which can divert any message of its component.
-  bool falsifies_routes = false;
   bool has_full_disk = false;
   bool has_snapshot = false;
 

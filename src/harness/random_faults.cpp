@@ -176,10 +176,15 @@ class FaultGenerator {
     const IdSet thieves = draw_stolen_nodes(sampler_.draw_choice({1, 1, 3}));
     const double attack_share = sampler_.draw_choice({0.2, 0.5, 1.0});
     std::vector<std::string> attacks;
-    for (std::size_t index = 0; index < kAttackNames.size(); ++index) {
+    for (std::size_t index = 0; index < to_underlying(Attack::kForgeReceipts); ++index) {
       Sampler& sampler =
           index < to_underlying(Attack::kReplayOrder) ? sampler_ : rotation_attack_sampler_;
       if (sampler.draw_boolean(attack_share))
+        attacks.push_back(fmt::format("\"{}\"", kAttackNames[index]));
+    }
+    for (std::size_t index = to_underlying(Attack::kForgeReceipts); index < kAttackNames.size();
+         ++index) {
+      if (routing_attack_sampler_.draw_boolean(attack_share / 2))
         attacks.push_back(fmt::format("\"{}\"", kAttackNames[index]));
     }
     std::string keys = fmt::format("attacks = [{}]\n", fmt::join(attacks, ", "));
@@ -394,6 +399,7 @@ class FaultGenerator {
   /// A stream of its own, so that the seeds that tests and the journal name keep their other
   /// faults.
   Sampler rotation_attack_sampler_ = sampler_.derive_sampler();
+  Sampler routing_attack_sampler_ = rotation_attack_sampler_.derive_sampler();
   const RandomField& field_;
   double end_s_;
   std::multimap<double, DraftEvent> events_;

@@ -56,10 +56,21 @@ enum class Attack : std::uint8_t {
   kStallFetch,
   kRaceOrder,
   kFalseWake,
+  kForgeReceipts,
+  kFrameNeighbors,
+  // These send no frames.
+  kBlackhole,
+  kDropReadings,
+  kDropCommands,
+  kDropReceipts,
+  kDropRandomly,
 };
-inline constexpr std::array<std::string_view, 12> kAttackNames{
-    "replay",          "impersonate",  "sinkhole",  "forge_ack",   "forge_epoch", "request_key",
-    "handshake_flood", "replay_order", "grind_key", "stall_fetch", "race_order",  "false_wake"};
+constexpr bool is_dropping_attack(Attack attack) { return attack >= Attack::kBlackhole; }
+inline constexpr std::array<std::string_view, 19> kAttackNames{
+    "replay",        "impersonate",     "sinkhole",       "forge_ack",       "forge_epoch",
+    "request_key",   "handshake_flood", "replay_order",   "grind_key",       "stall_fetch",
+    "race_order",    "false_wake",      "forge_receipts", "frame_neighbors", "blackhole",
+    "drop_readings", "drop_commands",   "drop_receipts",  "drop_randomly"};
 
 /// kCorrupt keeps the stored state but overwrites some of its bytes at random.
 enum class DiskMode : std::uint8_t { kKeep, kSnapshot, kEmpty, kCorrupt };

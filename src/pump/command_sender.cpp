@@ -133,7 +133,7 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
   }
   if (!has_unsent_segment()) {
     // A controller holds commands that arrive out of order only briefly, so all are sent again.
-    window_.record_timeout();
+    window_.record_timeout(controller_);
     window_.shrink_to(1);
     window_.clear_in_flight();
     // A request is shorter than a command, and corrects a position taken from a replayed status.

@@ -164,7 +164,7 @@ void ValveSession::send_request() {
   if (!request) return;
   const std::pair plan(*request, sender_.get_barrier_sample_count());
   if (std::exchange(sent_plan_, plan) == plan) {
-    window_.record_timeout();
+    window_.record_timeout(controller_);
   } else {
     window_.clear_in_flight();
     window_.reset_backoff();

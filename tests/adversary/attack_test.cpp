@@ -44,7 +44,8 @@ TEST_P(AttackTest, ContinuesAfterRevocationAndBreaksNoPromise) {
             insider_count + 100);
 }
 
-INSTANTIATE_TEST_SUITE_P(Attacks, AttackTest, testing::Range<std::size_t>(0, kAttackNames.size()),
+INSTANTIATE_TEST_SUITE_P(Attacks, AttackTest,
+                         testing::Range<std::size_t>(0, to_underlying(Attack::kBlackhole)),
                          [](const auto& test) { return std::string(kAttackNames[test.param]); });
 
 TEST(AttackEffectTest, FramesReachTheDefenseThatTheyTarget) {
@@ -55,26 +56,6 @@ TEST(AttackEffectTest, FramesReachTheDefenseThatTheyTarget) {
             10U);
 }
 
-TEST(AttackEffectTest, SinkholeAttractsRoutesUntilRevoked) {
-  Scenario scenario = take_value_or_throw(parse_scenario(build_theft_scenario(Attack::kSinkhole)));
-  scenario.field = {.node_count = 40, .width_m = 1600, .height_m = 300};
-  scenario.events[0].time = -20s;
-  scenario.events[0].move_to = Position{0, 150};
-  SimulatedMesh mesh(scenario);
-  const auto count_routes_through_thief = [&] {
-    return std::ranges::count_if(mesh.run->get_field().get_nodes(), [&](const FieldNode& node) {
-      const MeshStatus status = mesh.get_status(node.id);
-      return !status.routes.empty() && status.routes[0].next_hop == kThief;
-    });
-  };
-  // The thief's own adverts retract the false ones, so the count changes several times a second.
-  EXPECT_TRUE(
-      mesh.simulation.wait_until([&] { return count_routes_through_thief() >= 3; }, 44s, 50ms));
-  mesh.simulation.run_until(35s);
-  EXPECT_EQ(count_routes_through_thief(), 0);
-  EXPECT_THAT(mesh.run_and_check().violations, IsEmpty());
-}
-
 TEST(AttackEffectTest, TrafficRecoversFromForgedSearchesAfterTheRevocation) {
   Scenario scenario =
       take_value_or_throw(parse_scenario(build_theft_scenario(Attack::kImpersonate)));
@@ -82,7 +63,8 @@ TEST(AttackEffectTest, TrafficRecoversFromForgedSearchesAfterTheRevocation) {
   SimulatedMesh mesh(scenario);
   // Searches are encrypted, but no other packet has the size of a forged one.
   const std::size_t search_body_size =
-      sizeof(std::uint32_t) + encode_packet({.search = 0}).size() + sizeof(Tag) + kTagBytes;
+      sizeof(std::uint32_t) + encode_packet({.kind = PacketKind::kDownward, .search = 0}).size() +
+      sizeof(Tag) + kTagBytes;
   std::size_t forged_count = 0;
   std::size_t relayed_count = 0;
   mesh.simulation.set_drop_predicate([&](NodeId receiver, const Frame& frame) {

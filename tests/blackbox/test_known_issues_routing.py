@@ -149,14 +149,12 @@ def test_revoked_thieves_do_not_delay_a_yard(bin_directory: Path) -> None:
         check_violations(report, "traffic_flows", "eventual_delivery")
 
 
-@mark_known_issue("an insider's adverts are as authentic as those of an honest relay")
 def test_sinkhole_does_not_stop_honest_traffic(bin_directory: Path, tmp_path: Path) -> None:
     path = write_scenario(tmp_path, SINKHOLE_SCENARIO)
     for seed in range(1, 7):
         report = run_simulation(bin_directory, path, "--seed", seed)
         assert not report["violations"]
-        if report["readings"]["latency_s"]["max"] > 30:
-            raise KnownIssueError(report["readings"])
+        assert report["readings"]["latency_s"]["max"] <= 30
 
 
 @mark_known_issue("a refill competes with the backlog of an overloaded pump")

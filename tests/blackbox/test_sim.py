@@ -17,7 +17,7 @@ event = [{ at_s = 10, action = "revoke", nodes = [3], via = [2] }]
 """
 # The direct effects of a scenario's faults. Overload and key disagreement are not among them.
 PERMITTED_EXEMPTIONS = {
-    "messages late or refused during a cold start, a fault, a disconnection or an insider's attack",
+    "messages late or refused during a cold start, a fault or a disconnection",
     "messages unacknowledged because their ends are not connected",
     "messages unacknowledged because their sender lost its disk",
 }

@@ -1,6 +1,7 @@
 // The core's stateless parsers. Each input is given to all of them.
 #include "core/epoch/key_offer.h"
 #include "core/link/confirmer.h"
+#include "core/routing/route_check.h"
 #include "core/transport/control_message.h"
 #include "core/transport/device_report.h"
 #include "core/transport/session_handshake.h"
@@ -35,6 +36,14 @@ void parse_link_payload(ByteView input) {
   check_round_trip(input, parse_confirmation, encode_confirmation);
   check_round_trip(input, parse_packet, encode_packet);
   check_round_trip(input, parse_receipt_batch, encode_receipt_batch);
+  check_round_trip(input, parse_route_check_refusal, encode_route_check_refusal);
+  HostCrypto crypto;
+  check_round_trip(input, parse_route_check_request, [&](const RouteCheckRequest& request) {
+    return encode_route_check(crypto, nullptr, request);
+  });
+  check_round_trip(input, parse_route_check_reply, [&](const RouteCheckReply& reply) {
+    return encode_route_check(crypto, SymmetricKey{}, reply);
+  });
 }
 
 void parse_segment(ByteView input) {

@@ -238,15 +238,15 @@ TEST(TrafficFlows, OnlyCutOffNodesMayRefuse) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("traffic_flows"));
 }
 
-TEST(TrafficFlows, InsiderMayDelayTrafficUntilItIsRevoked) {
-  ScriptedRun run(
-      make_line_scenario(format_event(0, "steal", "nodes = [5]\nattacks = ['sinkhole']") +
-                         format_event(60, "revoke", "nodes = [5]\nvia = [2]")));
-  run.adopt_key(61, {1, 2, 3, 4}, 1, {5});
-  run.exchange_message(1, 2, 170);
-  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
-  run.exchange_message(190, 3, 40);
-  EXPECT_THAT(run.list_failed_checks(), ElementsAre("traffic_flows"));
+TEST(TrafficFlows, TheftCountsAsOneFault) {
+  const auto list_failed_checks = [](double latency_s) {
+    ScriptedRun run(
+        make_line_scenario(format_event(100, "steal", "nodes = [5]\nattacks = ['sinkhole']")));
+    run.exchange_message(101, 2, latency_s);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(58), IsEmpty());
+  EXPECT_THAT(list_failed_checks(60), ElementsAre("traffic_flows"));
 }
 
 TEST(EventualDelivery, RequiresDeliveryAndAcknowledgement) {

@@ -35,13 +35,12 @@ TEST(TrafficExemption, RefusalAfterAHealNeedsABacklog) {
   EXPECT_THAT(list_failed_checks(52), ElementsAre("traffic_flows"));
 }
 
-TEST(TrafficExemption, OnlyAnInsiderThatFalsifiesRoutesSuspendsDeadlines) {
+TEST(TrafficExemption, NoAttackSuspendsDeadlines) {
   for (const std::string_view attack : kAttackNames) {
     ScriptedRun run(make_line_scenario(
         format_event(0, "steal", fmt::format("nodes = [5]\nattacks = ['{}']", attack))));
     run.exchange_message(100, 2, 40);
-    EXPECT_EQ(run.list_failed_checks().empty(), attack == "sinkhole" || attack == "impersonate")
-        << attack;
+    EXPECT_THAT(run.list_failed_checks(), ElementsAre("traffic_flows")) << attack;
   }
 }
 

@@ -1,5 +1,7 @@
 #include "mesh/scripted_device.h"
 
+#include "core/routing/route_check.h"
+
 #include "core/epoch/order_messages.h"
 #include "core/epoch/status_message.h"
 
@@ -63,9 +65,20 @@ void ScriptedDevice::handle_frame(const ReceivedFrame& received) {
   if (sender == nullptr || (!is_packet && frame->header.type != FrameType::kStatus)) return;
   const auto opened = links_.cipher.open_frame(*sender, *frame);
   if (!opened) return;
-  if (is_packet) return received_packets.push_back(parse_packet(opened->payload).value());
+  if (is_packet) return handle_packet(*sender, parse_packet(opened->payload).value());
   const auto status = parse_status(opened->payload);
   if (status && status->is_query) querying_neighbors_.insert(sender->index);
+}
+
+void ScriptedDevice::handle_packet(Neighbor& sender, const Packet& packet) {
+  const auto request = parse_route_check_request(packet.body);
+  if (!request) return received_packets.push_back(packet);
+  // Its routes lead to no real pump, and silence would make the sender distrust it.
+  const Packet refusal{.kind = PacketKind::kDownward,
+                       .origin = packet.destination,
+                       .destination = packet.origin,
+                       .body = encode_route_check_refusal(request->nonce)};
+  refusals_.emplace_back(sender.index, refusal);
 }
 
 void ScriptedDevice::handle_transmit_result(const TransmitResult& result) {
@@ -79,6 +92,11 @@ Instant ScriptedDevice::run_timers() {
   is_sending_handshake_ = !links_.scheduler.is_idle();
   if (!is_sending_handshake_ && !querying_neighbors_.empty())
     transmit_status(links_.neighbors[*querying_neighbors_.begin()]);
+  if (links_.scheduler.is_idle() && !refusals_.empty()) {
+    const auto [index, refusal] = refusals_.back();
+    refusals_.pop_back();
+    links_.send_frame(links_.neighbors[index], FrameType::kPacket, encode_packet(refusal));
+  }
   return deadline;
 }
 

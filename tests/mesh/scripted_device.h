@@ -42,6 +42,7 @@ class ScriptedDevice final : public TestDevice, private Observer {
   void handle_frame(const ReceivedFrame& received) override;
   void handle_transmit_result(const TransmitResult& result) override;
   Instant run_timers() override;
+  void handle_packet(Neighbor& sender, const Packet& packet);
   void handle_link_events();
   void transmit_status(Neighbor& neighbor);
 
@@ -51,6 +52,7 @@ class ScriptedDevice final : public TestDevice, private Observer {
   Handshake handshake_;
   RevocationState initial_state_;
   NeighborSet querying_neighbors_;
+  std::vector<std::pair<NeighborIndex, Packet>> refusals_;
   bool is_sending_handshake_ = false;
 };
 

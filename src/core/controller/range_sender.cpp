@@ -262,7 +262,7 @@ bool RangeSender::send_message(std::size_t offset, SegmentPriority priority) {
 }
 
 void RangeSender::handle_timeout() {
-  window_.record_timeout();
+  window_.record_timeout(context_.pump_id);
   const SegmentPriority priority = session_.choose_retry_priority(
       highest_echo_ > 0 ? std::optional(window_.get_latest_round_trip()) : std::nullopt);
   if (!is_range_open_) {

@@ -1,21 +1,28 @@
 #include "core/routing/duplicate_filter.h"
 
+#include <cstring>
+
 #include "core/base/mix_bits.h"
-#include "core/storage/crc32.h"
 
 namespace fieldmesh {
-namespace {
 
-std::uint32_t compute_fingerprint(const Packet& packet) {
+std::uint32_t DuplicateFilter::compute_fingerprint(const Packet& packet) const {
   // Serials repeat, and not every segment ends in a tag: a hello ends in the sender's certificate,
-  // and a pump's solicitations differ only in their destinations.
-  const std::uint64_t header = std::uint64_t{to_underlying(packet.destination)} << 32U |
-                               to_underlying(packet.origin) << 8U | packet.serial;
-  return compute_crc32(packet.body, static_cast<std::uint32_t>(mix_bits(header))) +
-         packet.search.value_or(0) / kSearchRadiusCount;
+  // and a pump's solicitations differ only in their destinations. A pump records only unanswered
+  // upward packets, so a copy without that flag must not displace one.
+  const bool is_recorded = packet.is_unanswered && !packet.is_downward();
+  std::uint64_t hash = mix_bits(secret_ ^ (std::uint64_t{to_underlying(packet.destination)} << 32U |
+                                           to_underlying(packet.origin) << 8U |
+                                           (is_recorded ? kSerialCount : 0U) | packet.serial));
+  hash += packet.body.size();
+  for (std::size_t offset = 0; offset < packet.body.size(); offset += sizeof(hash)) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, packet.body.data() + offset,
+                std::min(sizeof(word), packet.body.size() - offset));
+    hash = mix_bits(hash ^ word);
+  }
+  return static_cast<std::uint32_t>(hash) + packet.search.value_or(0) / kSearchRadiusCount;
 }
-
-}  // namespace
 
 bool DuplicateFilter::contains_packet(const Packet& packet) const {
   return std::ranges::find(fingerprints_, compute_fingerprint(packet)) != fingerprints_.end();

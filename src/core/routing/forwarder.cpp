@@ -3,6 +3,8 @@
 #include <tuple>
 #include <utility>
 
+#include "core/routing/route_check.h"
+
 namespace fieldmesh {
 namespace {
 
@@ -32,7 +34,7 @@ int get_turn(const Packet& packet) {
 Forwarder::Forwarder(Environment& environment, Links& links, Confirmer& confirmer,
                      const RevocationLog& revocations, Router& router, ReversePaths& reverse_paths,
                      PathSearch& path_search, const NextHops& next_hops, NetworkClient& client,
-                     std::span<QueuedPacket> storage)
+                     PacketInspector& inspector, std::span<QueuedPacket> storage)
     : queue_(environment, links.duty_cycle, storage),
       environment_(environment),
       links_(links),
@@ -43,27 +45,44 @@ Forwarder::Forwarder(Environment& environment, Links& links, Confirmer& confirme
       path_search_(path_search),
       next_hops_(next_hops),
       client_(client),
-      next_serial_(static_cast<std::uint8_t>(links.boot_id)) {}
+      inspector_(inspector),
+      next_serial_(static_cast<std::uint8_t>(links.boot_id)),
+      duplicates_(Reader(environment.crypto.compute_prf(environment.identity.private_key,
+                                                        {to_bytes("fieldmesh1 duplicates")}))
+                      .read_u64()) {}
 
 void Forwarder::send_packet(PacketKind kind, NodeId destination, ByteView body) {
-  Packet packet{.kind = kind, .origin = environment_.own_id, .destination = destination};
-  if (kind == PacketKind::kExpedited && environment_.identity.is_pump()) {
-    packet.kind = PacketKind::kDownward;
-    packet.is_urgent = true;
-  }
+  const bool is_urgent = kind == PacketKind::kExpedited && environment_.identity.is_pump();
+  if (is_urgent) kind = PacketKind::kDownward;
   // The retry of a handshake repeats its bytes, and the original may not have left yet.
   if (std::ranges::any_of(queue_, [&](const QueuedPacket& queued) {
         return queued.state == State::kReady && queued.packet.destination == destination &&
-               queued.packet.origin == environment_.own_id && queued.packet.kind == packet.kind &&
-               queued.packet.is_urgent == packet.is_urgent &&
-               std::ranges::equal(queued.packet.body, body);
+               queued.packet.origin == environment_.own_id && queued.packet.kind == kind &&
+               queued.packet.is_urgent == is_urgent && std::ranges::equal(queued.packet.body, body);
       })) {
     return;
   }
-  packet.serial = next_serial_++ % kSerialCount;
-  packet.body.assign(body);
+  Packet packet = create_packet(kind, destination, body);
+  packet.is_urgent = is_urgent;
+  retry_marker_.mark_packet(packet);
   std::ignore = duplicates_.accept_packet(packet);  // A search may bring a copy back.
+  if (packet.is_unanswered && packet.is_downward()) path_search_.bypass_next_hop(packet);
   enqueue_packet(packet);
+}
+
+Packet Forwarder::create_packet(PacketKind kind, NodeId destination, ByteView body) {
+  Packet packet{.kind = kind,
+                .origin = environment_.own_id,
+                .destination = destination,
+                .serial = static_cast<std::uint8_t>(next_serial_++ % kSerialCount)};
+  packet.body.assign(body);
+  return packet;
+}
+
+void Forwarder::report_timeout(NodeId peer, unsigned timeout_count) {
+  // Congestion here explains the timeout.
+  if (!queue_.is_congested() && !links_.scheduler.is_saturated())
+    retry_marker_.record_timeout(peer, timeout_count);
 }
 
 void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
@@ -115,6 +134,7 @@ void Forwarder::complete_detour(Packet& packet, const Neighbor& sender) {
 void Forwarder::relay_packet(Packet& packet, const Neighbor& sender, const Neighbor& previous_hop) {
   if (!packet.is_downward()) {
     router_.validate_hop(previous_hop, packet);
+    if (refuse_route_check(packet)) return;
   } else if (packet.search) {
     path_search_.continue_search(packet, sender);
     packet.search.reset();
@@ -126,8 +146,24 @@ void Forwarder::relay_packet(Packet& packet, const Neighbor& sender, const Neigh
     // Each of the two nodes has its path through the other. Without one, the packet starts a
     // search.
     reverse_paths_.remove_path(packet.destination);
+  } else if (packet.is_unanswered) {
+    path_search_.bypass_next_hop(packet);
   }
   enqueue_packet(packet);
+}
+
+bool Forwarder::refuse_route_check(const Packet& packet) {
+  const auto request = parse_route_check_request(packet.body);
+  if (!request || (!queue_.is_congested() && !links_.scheduler.is_saturated() &&
+                   check_budget_.try_consume_token(environment_.get_time()))) {
+    return false;
+  }
+  Packet refusal = create_packet(PacketKind::kDownward, packet.origin,
+                                 encode_route_check_refusal(request->nonce));
+  refusal.origin = packet.destination;
+  refusal.is_urgent = true;
+  enqueue_packet(refusal);
+  return true;
 }
 
 NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
@@ -153,6 +189,8 @@ void Forwarder::handle_confirmation(const Neighbor& sender, const ReplayWindow& 
 }
 
 void Forwarder::deliver_packet(const Packet& packet) {
+  if (inspector_.inspect_arrival(packet)) return;
+  if (packet.is_unanswered) retry_marker_.record_unanswered_packet(packet);
   if (client_.is_segment_early(packet.body)) return queue_.push_packet(packet, State::kEarly);
   client_.handle_segment(packet.origin, packet.body);
   while (const auto next = queue_.pop_first([this](const QueuedPacket& queued) {
@@ -195,7 +233,8 @@ void Forwarder::handle_link_change(const LinkEvent& event) {
   handle_route_change();
 }
 
-void Forwarder::drop_revoked_packets() {
+void Forwarder::handle_state_change() {
+  retry_marker_.handle_state_change();
   // A packet in flight stays until its result arrives, which indexes the burst.
   queue_.erase_if([this](const QueuedPacket& queued) {
     return queued.state != State::kInFlight && is_revoked(queued.packet);
@@ -319,6 +358,9 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     const bool is_same_route = packet.destination == first.packet.destination &&
                                packet.detour_target == first.packet.detour_target;
     if (hop.neighbor != &neighbor && !is_same_route) continue;
+    if (packet.is_unanswered && !packet.is_downward() && !hop.detour_target)
+      inspector_.inspect_departure(packet, neighbor);
+    queued->packet.kind = packet.kind;
     if (packet.detour_target != get_short_id(neighbor.id) || hop.detour_target) {
       router_.stamp_rank(packet);
       // A source that gets its packet back must know, or it would choose the same detour again.

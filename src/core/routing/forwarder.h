@@ -6,20 +6,40 @@
 #include "core/routing/next_hops.h"
 #include "core/routing/packet_queue.h"
 #include "core/routing/path_search.h"
+#include "core/routing/retry_marker.h"
 #include "core/routing/router.h"
 
 namespace fieldmesh {
+
+/// Route checks that a node relays. They take at most a quarter of a pump's capacity.
+inline constexpr RateLimit kRelayedCheckRate{24, 200ms};
+
+class PacketInspector {
+ public:
+  /// Sees each packet for this node. Returns true if it is not for the NetworkClient.
+  virtual bool inspect_arrival(const Packet& packet) = 0;
+  /// Sees each upward packet with Packet::is_unanswered as it leaves, and may change its kind.
+  virtual void inspect_departure(Packet& packet, const Neighbor& next_hop) = 0;
+
+ protected:
+  ~PacketInspector() = default;
+};
 
 class Forwarder final : public FrameSource {
  public:
   Forwarder(Environment& environment, Links& links, Confirmer& confirmer,
             const RevocationLog& revocations, Router& router, ReversePaths& reverse_paths,
             PathSearch& path_search, const NextHops& next_hops, NetworkClient& client,
-            std::span<QueuedPacket> storage);
+            PacketInspector& inspector, std::span<QueuedPacket> storage);
 
   const PacketQueue& get_queue() const { return queue_; }
   /// Queues a packet of this node. Requires PacketQueue::has_own_capacity().
   void send_packet(PacketKind kind, NodeId destination, ByteView body);
+  /// Returns such a packet for the caller to send.
+  Packet create_packet(PacketKind kind, NodeId destination, ByteView body);
+  /// As Network::report_timeout().
+  void report_timeout(NodeId peer, unsigned timeout_count);
+  void handle_state_change();
 
   void handle_packet(const AuthenticatedFrame& frame);
   /// Sends the packets again whose link acknowledgement was forged.
@@ -28,7 +48,6 @@ class Forwarder final : public FrameSource {
   void handle_route_change();
   /// Packets that a lost link or an ended session left unconfirmed are sent again.
   void handle_link_change(const LinkEvent& event);
-  void drop_revoked_packets();
 
   Instant get_transmit_deadline() const override { return transmit_at_; }
   void transmit_next(Instant now) override;
@@ -45,6 +64,9 @@ class Forwarder final : public FrameSource {
   /// Passes `packet` to its detour target, or returns it.
   void complete_detour(Packet& packet, const Neighbor& sender);
   void relay_packet(Packet& packet, const Neighbor& sender, const Neighbor& previous_hop);
+  /// Answers the request of a route check that would add to a congestion. Returns false for any
+  /// other packet.
+  bool refuse_route_check(const Packet& packet);
   void deliver_packet(const Packet& packet);
   void enqueue_packet(const Packet& packet);
   /// True if the burst that the radio holds has room for `packet`, and the same next hop.
@@ -72,7 +94,10 @@ class Forwarder final : public FrameSource {
   PathSearch& path_search_;
   const NextHops& next_hops_;
   NetworkClient& client_;
+  PacketInspector& inspector_;
   std::uint8_t next_serial_;
+  RetryMarker retry_marker_{environment_};
+  RateLimiter<kRelayedCheckRate> check_budget_;
   int last_turn_ = 0;
   Instant backlog_started_at_{};
   Instant backlog_seen_at_{};

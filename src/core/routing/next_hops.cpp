@@ -12,6 +12,8 @@ constexpr int kInvertedHopWeight = 32;
 /// Each origin adds its own offset below this to each neighbour's cost. That spreads origins over
 /// next hops of similar cost, and keeps the packets of one origin in order.
 constexpr Cost kSpreadCost = kUnitCost / 4;
+/// The same for a packet with a salt, whose origin seeks another path.
+constexpr Cost kSaltedSpreadCost = kMaxAlternateCost;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
 
@@ -67,17 +69,27 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
     retry_at = std::min(retry_at, hop.retry_at);
   }
   const int own_cost = compute_overload_cost(links_.load.get_level(now), links_.power_supply);
-  const auto best = available.find_minimum([&](NeighborIndex index) {
+  const auto get_noise = [&](NeighborIndex index, std::uint64_t salt) {
+    return mix_bits(to_underlying(packet.origin) |
+                    std::uint64_t{to_underlying(neighbors_[index].id)} << 24U | salt << 48U);
+  };
+  auto best = available.find_minimum([&](NeighborIndex index) {
     const Neighbor& neighbor = neighbors_[index];
-    const auto noise =
-        mix_bits(to_underlying(packet.origin) | std::uint64_t{to_underlying(neighbor.id)} << 24U) %
-        kSpreadCost;
     // The retries on a weak link drain this node too.
     const int drain_cost =
         neighbor.load.drain_cost + own_cost * routes_.get_link_cost(index) / kUnitCost;
     return routes_.get_cost_via(*route, index) +
-           (environment_.is_low_power() ? drain_cost : neighbor.load.level) + noise;
+           (environment_.is_low_power() ? drain_cost : neighbor.load.level) +
+           get_noise(index, 0) % kSpreadCost;
   });
+  if (best && packet.path_salt && neighbors_[*best].id != packet.destination) {
+    if (*packet.path_salt % 2 == 1 && available.size() > 1) available.erase(*best);
+    best = available.find_minimum([&](NeighborIndex index) {
+      return routes_.get_cost_via(*route, index) +
+             get_noise(index, *packet.path_salt) % kSaltedSpreadCost;
+    });
+    return {&neighbors_[best.value_or(0)]};
+  }
   if (best) {
     // Two hidden senders with the same period meet at one sample every time, so leaving a relay at
     // its first failure would drain the alternate for good.

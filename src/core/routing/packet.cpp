@@ -8,10 +8,15 @@ namespace {
 constexpr unsigned kKindShift = 14;
 constexpr unsigned kOptionShift = 12;
 /// The fields of option types 1 to 3. Type 0 has none.
-constexpr std::array kOptions{&Packet::detour_source, &Packet::detour_target, &Packet::search};
+constexpr std::array kDownwardOptions{&Packet::detour_source, &Packet::detour_target,
+                                      &Packet::search};
+constexpr std::array kUpwardOptions{&Packet::detour_source, &Packet::detour_target,
+                                    &Packet::path_salt};
 constexpr unsigned kConfirmableFlag = 1U << 11U;
 constexpr unsigned kOddSequenceFlag = 1U << 10U;
 constexpr unsigned kBacklogFlag = kSerialCount;
+/// Replaces the lowest bit of the rank, which is read as 1.
+constexpr unsigned kUnansweredFlag = 1;
 
 constexpr unsigned kFirstPumpFlow = to_underlying(kDetourFlow) + 1;
 /// A prime, so that 13 pump ids of almost any stride do not collide.
@@ -26,8 +31,11 @@ Flow get_pump_flow(NodeId pump_id, bool is_downward) {
 }
 
 LinkPayload encode_packet(const Packet& packet) {
-  unsigned option_type = kOptions.size();
-  while (option_type > 0 && !(packet.*kOptions[option_type - 1])) --option_type;
+  const auto& options = packet.is_downward() ? kDownwardOptions : kUpwardOptions;
+  // A detour displaces the salt.
+  unsigned option_type =
+      !packet.is_downward() && (packet.detour_source || packet.detour_target) ? 2 : 3;
+  while (option_type > 0 && !(packet.*options[option_type - 1])) --option_type;
   const unsigned control = unsigned{to_underlying(packet.kind)} << kKindShift |
                            option_type << kOptionShift |
                            (packet.is_confirmable ? kConfirmableFlag : 0) |
@@ -37,9 +45,10 @@ LinkPayload encode_packet(const Packet& packet) {
   writer.write_u16(static_cast<std::uint16_t>(control))
       .write_node_id(packet.origin)
       .write_node_id(packet.destination)
-      .write_u16(packet.rank)
+      .write_u16(static_cast<std::uint16_t>((packet.rank & ~kUnansweredFlag) |
+                                            (packet.is_unanswered ? kUnansweredFlag : 0)))
       .write_u8(static_cast<std::uint8_t>(packet.serial | (packet.has_backlog ? kBacklogFlag : 0)));
-  if (option_type > 0) writer.write_u16((packet.*kOptions[option_type - 1]).value_or(0));
+  if (option_type > 0) writer.write_u16((packet.*options[option_type - 1]).value_or(0));
   writer.write_bytes(packet.body);
   return payload;
 }
@@ -54,11 +63,14 @@ std::optional<Packet> parse_packet(ByteView payload) {
                 .rank = reader.read_u16(),
                 .is_sequence_odd = (control & kOddSequenceFlag) != 0,
                 .is_confirmable = (control & kConfirmableFlag) != 0};
+  packet.is_unanswered = (packet.rank & kUnansweredFlag) != 0;
+  packet.rank |= kUnansweredFlag;
   const unsigned option_type = control >> kOptionShift & 3U;
   const std::uint8_t serial_byte = reader.read_u8();
   packet.has_backlog = (serial_byte & kBacklogFlag) != 0;
   packet.serial = serial_byte % kSerialCount;
-  if (option_type > 0) packet.*kOptions[option_type - 1] = reader.read_u16();
+  const auto& options = packet.is_downward() ? kDownwardOptions : kUpwardOptions;
+  if (option_type > 0) packet.*options[option_type - 1] = reader.read_u16();
   const ByteView body = reader.read_remaining();
   if (!reader.is_valid() || packet.origin == kNoNode || body.size() > kMaxSegmentBytes) {
     return std::nullopt;

@@ -37,6 +37,9 @@ struct Packet {
   bool is_confirmable = false;
   /// The last sender has many more packets, so the receiver stays awake.
   bool has_backlog = false;
+  /// The origin's earlier packets got no answer. Upward, each relay then checks its next hop; see
+  /// RouteChecker. Downward, relays send copies around their next hops; see PathSearch.
+  bool is_unanswered = false;
   /// Not transmitted: a pump sends the packet ahead of its others.
   bool is_urgent = false;
   /// Counts the origin's packets, modulo kSerialCount; see ReversePaths.
@@ -45,8 +48,12 @@ struct Packet {
   std::optional<ShortId> detour_target;
   /// If set, the packet has come over a detour from this node.
   std::optional<ShortId> detour_source;
-  /// If set, the packet is a copy; see PathSearch. A frame has at most one of these three fields.
+  /// Downward only. If set, the packet is a copy; see PathSearch.
   std::optional<std::uint16_t> search;
+  /// Upward only. If set, it selects a path among those that are not much longer than the best. An
+  /// odd one avoids each usual next hop. A
+  /// frame has at most one of these four fields.
+  std::optional<std::uint16_t> path_salt;
   ByteBuffer<kMaxSegmentBytes> body;
 
   bool is_discardable() const { return kind == PacketKind::kDiscardable; }

@@ -46,6 +46,8 @@ class PacketQueue {
   bool has_own_capacity(bool is_expedited = false) const;
   /// True if packets arrive faster than they leave.
   bool has_backlog() const;
+  /// True if the packets of some flow have waited for long.
+  bool is_congested() const { return congested_flows_ != 0; }
 
   /// Drops and counts the packet if there is no room for it.
   void push_packet(const Packet& packet, QueuedPacket::State state = QueuedPacket::State::kReady);

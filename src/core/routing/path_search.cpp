@@ -11,6 +11,11 @@ constexpr unsigned kMaxFailureCount = 4;
 constexpr unsigned kRadiusStep = 5;
 /// Enough to pass a single link.
 constexpr unsigned kMinRadius = 2;
+/// The searches along the path of an unanswered packet overlap by two hops.
+constexpr unsigned kBypassSpacing = 2;
+constexpr unsigned kBypassRadius = 4;
+/// Added to the hop count of their copies, which then start no others.
+constexpr std::uint16_t kBypassHopCount = kMaxHopCount / 2;
 constexpr std::size_t kFanOut = 2;
 /// A search and its answer take about this long.
 constexpr int kSearchReplyTimeouts = 4;
@@ -36,6 +41,21 @@ bool PathSearch::start_search(const Packet& packet, Instant now) {
                 choose_radius(*recent), links_.neighbors.get_sessions(), kNeighborCapacity);
   packet_.hop_count += kSearchHopWeight;
   return true;
+}
+
+void PathSearch::bypass_next_hop(const Packet& packet) {
+  const Instant now = environment_.get_time();
+  // The pump always starts one, and the serial varies the others from one retry to the next.
+  const bool is_selected =
+      packet.hop_count == 0 || (packet.hop_count + packet.serial) % kBypassSpacing == 0;
+  if (!is_selected || is_busy() || links_.scheduler.is_saturated() ||
+      packet.hop_count >= kBypassHopCount || !start_budget_.try_consume_token(now)) {
+    return;
+  }
+  spread_packet(packet, 1 + environment_.draw_index(UINT16_MAX / kSearchRadiusCount),
+                links_.scheduler.is_dense() ? kMinRadius : kBypassRadius,
+                links_.neighbors.get_sessions(), kNeighborCapacity);
+  packet_.hop_count += kBypassHopCount;
 }
 
 unsigned PathSearch::choose_radius(const RecentSearch& search) const {

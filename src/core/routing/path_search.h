@@ -22,6 +22,9 @@ class PathSearch final : public FrameSource {
 
   /// Returns false if the search has to wait. A recent one for the same destination counts.
   [[nodiscard]] bool start_search(const Packet& packet, Instant now);
+  /// Every few relays on the path of an unanswered packet start a small search, so that a copy
+  /// passes the one that drops it, whichever that is.
+  void bypass_next_hop(const Packet& packet);
   /// Passes a copy on to some of the neighbours that its sender does not reach.
   void continue_search(const Packet& packet, const Neighbor& sender);
 

@@ -101,8 +101,11 @@ Entry ReversePaths::find_entry_or_default(NodeId id) const {
 
 void ReversePaths::handle_link_change(const LinkEvent& event) {
   const NodeId previous_id = std::exchange(neighbor_ids_[event.index], event.id);
-  if (previous_id == event.id || previous_id == kNoNode) return;
-  const auto is_removed = [&](Entry entry) { return entry.neighbor == event.index; };
+  if (previous_id != event.id && previous_id != kNoNode) remove_paths(event.index);
+}
+
+void ReversePaths::remove_paths(NeighborIndex neighbor) {
+  const auto is_removed = [neighbor](Entry entry) { return entry.neighbor == neighbor; };
   std::ranges::replace_if(default_entries_, is_removed, Entry{});
   for (std::size_t set_index = 0; set_index < kSetCount; ++set_index) {
     const std::span<Entry> set = get_set(set_index);

@@ -37,6 +37,7 @@ class ReversePaths {
   /// `serial` is that of the packet from `id` that `neighbor` has sent.
   void learn_path(NodeId id, std::uint8_t serial, const Neighbor& neighbor);
   void remove_path(NodeId id);
+  void remove_paths(NeighborIndex neighbor);
   /// Returns null unless the path leads to a live neighbour.
   Neighbor* find_path(NodeId id) const;
   void handle_link_change(const LinkEvent& event);

@@ -21,13 +21,15 @@ bool is_sequence_odd(Distance distance) { return to_underlying(distance.get_sequ
 }  // namespace
 
 Router::Router(Environment& environment, Links& links, NeighborMonitor& monitor,
-               const RevocationLog& revocations, RouteTable& table, Advertiser& advertiser)
+               const RevocationLog& revocations, RouteTable& table, Advertiser& advertiser,
+               SuspicionTable& suspicions)
     : environment_(environment),
       links_(links),
       monitor_(monitor),
       revocations_(revocations),
       table_(table),
-      advertiser_(advertiser) {
+      advertiser_(advertiser),
+      suspicions_(suspicions) {
   request_deadlines_.fill(kNever);
   const Identity& identity = environment.identity;
   Route& home = *table_.add_route(identity.is_pump() ? identity.get_id() : identity.pump_id);
@@ -76,14 +78,15 @@ void Router::handle_beacon_adverts(const Neighbor& sender, const RouteAdverts& a
   };
   RouteAdverts accepted;
   for (const RouteAdvert& advert : adverts) {
-    if (!defer_retraction(advert)) accepted.push_back(advert);
+    if (!defer_retraction(advert) && suspicions_.accept_beacon_advert(sender, advert))
+      accepted.push_back(advert);
   }
   handle_adverts(sender, accepted);
 }
 
 void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts) {
   update_link_cost(sender);
-  for (RouteAdvert advert : adverts) {
+  for (RouteAdvert advert : suspicions_.filter_adverts(sender, adverts)) {
     if (advert.search_seconds > 0) handle_search(advert);
     Route* route = table_.find_route(advert.pump_id);
     if (!is_acceptable(advert, route) || is_excessive_jump(sender, advert, route)) {
@@ -103,7 +106,9 @@ void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts)
       if (route->is_reachable() && route->next_hop == sender.index)
         adopt_boot_tag(*route, advert.boot_tag);
     } else if (advert.distance.get_sequence() > route->distance.get_sequence()) {
-      schedule_sequence(get_next(advert.distance.get_sequence()));  // From before a restart.
+      // From before a restart. Later it is an insider's, and the nodes that it misleads will ask.
+      if (environment_.get_time() < Instant{kSequenceRecoveryTime})
+        schedule_sequence(get_next(advert.distance.get_sequence()));
     }
   }
 }

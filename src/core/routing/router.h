@@ -5,17 +5,21 @@
 #include "core/link/neighbor_monitor.h"
 #include "core/routing/advertiser.h"
 #include "core/routing/packet.h"
+#include "core/routing/suspicion_table.h"
 
 namespace fieldmesh {
 
 class Router final : public FrameSource {
  public:
   Router(Environment& environment, Links& links, NeighborMonitor& monitor,
-         const RevocationLog& revocations, RouteTable& table, Advertiser& advertiser);
+         const RevocationLog& revocations, RouteTable& table, Advertiser& advertiser,
+         SuspicionTable& suspicions);
 
   /// Any holder of the epoch key can forge a beacon, so the next hop's retraction of a route in use
   /// only causes a request. The answer is a route update, which nobody else can forge.
   void handle_beacon_adverts(const Neighbor& sender, const RouteAdverts& adverts);
+  void handle_adverts(const Neighbor& sender, const RouteAdverts& adverts);
+  void discard_adverts(NeighborIndex index);
   /// Handles kRouteUpdate and kRouteRequest.
   void handle_frame(const AuthenticatedFrame& frame);
   /// True if a link to the sender of `adverts` would add a route or shorten one considerably.
@@ -53,6 +57,8 @@ class Router final : public FrameSource {
   static constexpr Cost kSwitchThreshold = 4 * kUnitCost;
   /// The numbers that requests can make a pump skip, per state: a sixteenth of the counter's range.
   static constexpr std::uint32_t kSequenceJumpBudget = 16 * kMaxSequenceJump;
+  /// For this long after its boot, a pump passes the numbers of its earlier boots.
+  static constexpr Duration kSequenceRecoveryTime = 60s;
 
   /// The first route: a controller's to its pump, or a pump's to itself.
   Route& get_home_route() { return table_.get_routes()[0]; }
@@ -64,7 +70,6 @@ class Router final : public FrameSource {
   bool is_acceptable(const RouteAdvert& advert, const Route* route) const;
   bool is_excessive_jump(const Neighbor& sender, const RouteAdvert& advert,
                          const Route* route) const;
-  void handle_adverts(const Neighbor& sender, const RouteAdverts& adverts);
   void handle_request(const Neighbor& sender, const RouteRequest& request);
   /// After a retraction by the next hop, discards the feasible adverts if all are from weak links.
   /// They are probably stale too, and their retractions can take seconds.
@@ -101,7 +106,6 @@ class Router final : public FrameSource {
   /// Queries the next hops that have been silent. One that has restarted unnoticed has lost its
   /// rank, and can select a route that leads back to it over this node.
   void verify_next_hops(Instant now);
-  void discard_adverts(NeighborIndex index);
   /// Keeps the pump ids that an insider invented from outliving it.
   void expire_unused_routes(Instant now);
 
@@ -132,6 +136,7 @@ class Router final : public FrameSource {
   const RevocationLog& revocations_;
   RouteTable& table_;
   Advertiser& advertiser_;
+  SuspicionTable& suspicions_;
   NeighborSet awaiting_first_update_;
   bool is_sending_poll_ = false;
   bool is_sending_keep_request_ = false;

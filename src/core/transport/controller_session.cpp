@@ -9,6 +9,7 @@
 namespace fieldmesh {
 namespace {
 
+constexpr unsigned kIdleHelloTimeoutCount = 3;
 constexpr unsigned kRepliesPerHello = 3;
 constexpr int kFirstPromotionFactor = 2;
 constexpr unsigned kPromptPromotionCount = 3;
@@ -85,6 +86,9 @@ void ControllerSession::send_hello() {
   const auto priority =
       demand_ == Demand::kNew ? SegmentPriority::kNormal : choose_retry_priority(std::nullopt);
   if (demand_ == Demand::kNew) demand_ = Demand::kHelloSent;
+  // The first retries of idle controllers are usually due to the other handshakes.
+  if (hello_timeout_count_ >= (demand_ == Demand::kNone ? kIdleHelloTimeoutCount : 1))
+    context_.network.report_timeout(context_.pump_id, hello_timeout_count_);
   if (!initiator_) initiator_.emplace(context_.crypto, context_.entropy, context_.identity);
   transmit_segment(initiator_->make_hello(context_.clock.get_time()), priority);
   reply_budget_ = kRepliesPerHello;

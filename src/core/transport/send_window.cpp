@@ -79,8 +79,8 @@ void SendWindow::record_progress(std::size_t count) {
   deadline_ = in_flight_count_ == 0 ? kNever : compute_deadline();
 }
 
-void SendWindow::record_timeout() {
-  ++timeout_count_;
+void SendWindow::record_timeout(NodeId peer) {
+  context_.network.report_timeout(peer, ++timeout_count_);
   deadline_ = compute_deadline();
 }
 

@@ -47,8 +47,8 @@ class SendWindow {
   void record_send();
   /// The oldest `count` messages are settled.
   void record_progress(std::size_t count);
-  /// Restarts the timer with twice the timeout.
-  void record_timeout();
+  /// Restarts the timer with twice the timeout, and reports it to the Network.
+  void record_timeout(NodeId peer);
   /// Until an answer shows no queueing.
   void shrink_to(std::size_t size) { size_ = size; }
   /// Treats everything in flight as lost, so that it is sent again.

@@ -1,5 +1,7 @@
 #include "harness/adversary/attack_context.h"
 
+#include "core/routing/route_check.h"
+
 namespace fieldmesh::harness {
 namespace {
 
@@ -44,7 +46,12 @@ void AttackContext::observe_frame(const Frame& frame) {
 
   const auto opened = knowledge.secrets.open_frame(frame);
   if (!opened) return;
-  if (frame.header.type == FrameType::kPacket) captured_packet = parse_packet(opened->payload);
+  if (frame.header.type == FrameType::kPacket) {
+    captured_packet = parse_packet(opened->payload);
+    captured_packet_sender = source;
+    if (const auto reply = parse_route_check_reply(captured_packet.value_or(Packet{}).body))
+      pump_certificates.emplace(reply->certificate.id, reply->certificate);
+  }
   if (frame.header.type == FrameType::kReceipts) {
     captured_receipts = parse_receipt_batch(opened->payload);
   }

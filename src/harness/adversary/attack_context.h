@@ -48,6 +48,9 @@ class AttackContext {
   std::optional<NodeId> draw_neighbor();
   bool is_neighbor(NodeId id) const { return std::ranges::count(neighbors_, id) > 0; }
   NodeId draw_field_id() { return draw_item(field.get_nodes()).id; }
+  NodeId get_pump_id(NodeId id) const {
+    return field.get_id(field.get_pump(field.find_index(id).value()));
+  }
 
   /// The handshakes and wraps that `source` has sent, newest first.
   std::vector<ByteView> list_key_frames(NodeId source) const {
@@ -74,6 +77,9 @@ class AttackContext {
   /// The last payloads that were routed through the thief.
   std::optional<Packet> captured_packet;
   std::optional<ReceiptBatch> captured_receipts;
+  NodeId captured_packet_sender{};
+  /// From the replies to route checks.
+  std::map<NodeId, Certificate> pump_certificates;
   /// The boot id and counter that the thief's neighbours expect of its beacons.
   Beacon own_beacon;
   /// The thief's time at the start of the current attack.

@@ -7,10 +7,8 @@ namespace {
 
 /// Within the jump that a receiver accepts of a beacon counter.
 constexpr std::uint32_t kBeaconCounterJump = 200;
-
-NodeId get_pump_id(const AttackContext& context, NodeId id) {
-  return context.field.get_id(context.field.get_pump(context.field.find_index(id).value()));
-}
+/// Small enough to cause no route check by itself.
+constexpr std::uint32_t kMaxGrantableJump = 200;
 
 // ---- replay ----
 
@@ -55,7 +53,7 @@ AttackFrame forge_neighbor_beacon(AttackContext& context, NodeId victim) {
 LinkPayload build_upward_packet(AttackContext& context, NodeId origin) {
   Packet packet{.kind = PacketKind::kUpward,
                 .origin = origin,
-                .destination = get_pump_id(context, origin),
+                .destination = context.get_pump_id(origin),
                 .rank = kInfiniteCost - 1};
   packet.body.assign(context.entropy.generate_array<Bytes<kMaxSegmentBytes>>());
   if (context.captured_packet) packet.body = context.captured_packet->body;
@@ -78,7 +76,7 @@ AttackFrame forge_packet_origin(AttackContext& context, NodeId victim) {
 AttackFrame forge_search(AttackContext& context, NodeId victim) {
   const NodeId destination = context.draw_field_id();
   Packet packet{.kind = PacketKind::kDownward,
-                .origin = get_pump_id(context, destination),
+                .origin = context.get_pump_id(destination),
                 .destination = destination,
                 .search = UINT16_MAX};
   packet.body.assign(context.entropy.generate_array<Tag>());
@@ -89,7 +87,7 @@ AttackFrame forge_search(AttackContext& context, NodeId victim) {
 
 /// Claims to be one hop from every pump, with a sequence number that the pump has not issued.
 RouteAdverts build_false_adverts(AttackContext& context, RouteAdverts adverts) {
-  const std::array<std::uint64_t, 4> jumps{0, 1, kMaxSequenceJump,
+  const std::array<std::uint64_t, 5> jumps{0, 1, kMaxGrantableJump, kMaxSequenceJump,
                                            to_underlying(get_first_sequence(Epoch{1}))};
   const std::uint64_t jump = context.draw_item(jumps);
   for (RouteAdvert& advert : adverts) {
@@ -127,7 +125,7 @@ AttackFrame forge_receipt(AttackContext& context, NodeId victim) {
     receipt = context.draw_item(context.captured_receipts->receipts).receipt;
     if (context.draw_index(2) == 0) ++receipt[context.draw_index(receipt.size())];
   }
-  ReceiptBatch batch{.origin = get_pump_id(context, victim)};
+  ReceiptBatch batch{.origin = context.get_pump_id(victim)};
   batch.receipts.push_back({victim, receipt});
   return context.seal_frame(FrameType::kReceipts, victim, encode_receipt_batch(batch));
 }
@@ -170,8 +168,13 @@ std::vector<Tactic> list_tactics(Attack attack) {
       return list_order_race_tactics();
     case Attack::kFalseWake:
       return {build_false_wake};
+    case Attack::kForgeReceipts:
+      return list_receipt_forgery_tactics();
+    case Attack::kFrameNeighbors:
+      return list_framing_tactics();
+    default:
+      throw std::invalid_argument(fmt::format("attack {} sends no frames", to_underlying(attack)));
   }
-  throw std::invalid_argument(fmt::format("attack {} does not exist", to_underlying(attack)));
 }
 
 }  // namespace

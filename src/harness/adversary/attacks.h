@@ -23,5 +23,8 @@ struct AttackBurst {
 /// Returns the frames of a random tactic of `attack` against a random neighbour. There are none if
 /// the thief lacks the neighbour, session or recording that the tactic needs.
 AttackBurst build_attack_burst(AttackContext& context, Attack attack);
+/// Returns what the thief's firmware gets instead of the received `frame`, or nullopt if `attack`
+/// drops nothing of it.
+std::optional<FrameBuffer> censor_frame(AttackContext& context, Attack attack, const Frame& frame);
 
 }  // namespace fieldmesh::harness

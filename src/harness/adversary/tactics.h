@@ -44,6 +44,11 @@ std::vector<Tactic> list_order_race_tactics();
 
 std::vector<Tactic> list_fetch_stalling_tactics();
 
+// ---- routing_attacks.cpp ----
+
+std::vector<Tactic> list_receipt_forgery_tactics();
+std::vector<Tactic> list_framing_tactics();
+
 // ---- wake_attacks.cpp ----
 
 /// Uses up the wake token of the newest signed order.

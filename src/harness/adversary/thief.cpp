@@ -46,7 +46,15 @@ Thief::Thief(Adversary& adversary, NodeIndex node, ThiefHardware hardware)
 Thief::~Thief() = default;
 
 void Thief::handle_frame(Node& firmware, const ReceivedFrame& frame) {
-  if (const auto parsed = parse_frame(frame.bytes)) context_->observe_frame(*parsed);
+  if (const auto parsed = parse_frame(frame.bytes)) {
+    context_->observe_frame(*parsed);
+    for (const Attack attack : attacks_) {
+      if (const auto censored = censor_frame(*context_, attack, *parsed)) {
+        ++adversary_.attempt_counts_[to_underlying(attack)];
+        return firmware.handle_frame({*censored, frame.snr_db, frame.received_at});
+      }
+    }
+  }
   firmware.handle_frame(frame);
 }
 
@@ -69,7 +77,7 @@ Instant Thief::run_timers(Node& firmware) {
   if (synthetic_result_) deadline = now;
 
   observe_orders(now);
-  const bool is_attacking = !attacks_.empty();
+  const bool is_attacking = !std::ranges::all_of(attacks_, is_dropping_attack);
   if (radio_user_ == RadioUser::kNone && is_attacking && now >= next_attack_at_) start_attack(now);
   if (radio_user_ == RadioUser::kNone && firmware_request_) start_firmware_request();
   if (radio_user_ == RadioUser::kNone && is_attacking)
@@ -84,9 +92,7 @@ void Thief::configure_listening(const ListenSettings& settings) {
 void Thief::start_transmit(const TransmitRequest& request) {
   const Frame frame = parse_frame(request.frames[0]).value();
   learn_own_beacon(frame);
-  // A sinkhole relays nothing, and its true adverts would contradict the false ones.
-  if (has_attack(Attack::kSinkhole) &&
-      (uses_traffic_key(frame.header.type) || frame.header.type == FrameType::kBeacon)) {
+  if (has_attack(Attack::kSinkhole) && is_suppressed_by_sinkhole(frame.header.type)) {
     const auto frame_count = static_cast<std::uint8_t>(request.frames.size());
     synthetic_result_ = {TransmitStatus::kSent, frame_count, frame_count};
   } else {
@@ -102,6 +108,14 @@ void Thief::cancel_transmit() {
 }
 
 bool Thief::has_attack(Attack attack) const { return std::ranges::count(attacks_, attack) > 0; }
+
+bool Thief::is_suppressed_by_sinkhole(FrameType type) const {
+  // Its true adverts would contradict the false ones.
+  if (type == FrameType::kBeacon || type == FrameType::kRouteUpdate) return true;
+  // It relays nothing, unless another attack says what it drops.
+  return uses_traffic_key(type) &&
+         (has_attack(Attack::kBlackhole) || std::ranges::none_of(attacks_, is_dropping_attack));
+}
 
 void Thief::learn_own_beacon(const Frame& frame) {
   if (frame.header.type != FrameType::kBeacon) return;
@@ -127,7 +141,10 @@ void Thief::observe_orders(Instant now) {
 
 Attack Thief::select_attack(Instant now) {
   if (now < racing_until_) return Attack::kRaceOrder;
-  return now < forging_until_ ? Attack::kForgeEpoch : context_->draw_item(attacks_);
+  if (now < forging_until_) return Attack::kForgeEpoch;
+  std::vector<Attack> candidates;
+  std::ranges::remove_copy_if(attacks_, std::back_inserter(candidates), is_dropping_attack);
+  return context_->draw_item(candidates);
 }
 
 void Thief::start_attack(Instant now) {

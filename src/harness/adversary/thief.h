@@ -40,6 +40,7 @@ class Thief final : public Radio {
   enum class RadioUser : std::uint8_t { kNone, kFirmware, kAttack };
 
   bool has_attack(Attack attack) const;
+  bool is_suppressed_by_sinkhole(FrameType type) const;
   void learn_own_beacon(const Frame& frame);
   void observe_orders(Instant now);
   Attack select_attack(Instant now);

@@ -80,7 +80,6 @@ DeliveryDeadlines::DeliveryDeadlines(const Evidence& evidence)
   for (const Phase& phase : evidence.truth.get_phases()) {
     if (phase.step != nullptr && !phase.step->pumps.empty()) assignment = phase.step;
     table_hold_times_.push_back(find_table_hold_times(evidence, phase, assignment));
-    insider_end_times_.push_back(evidence.find_insider_end_times(phase));
     reassigned_pumps_.emplace_back();
     if (phase.step != nullptr)
       reassigned_pumps_.back() = evidence.truth.list_reassigned_pumps(*phase.step);
@@ -131,7 +130,6 @@ ScenarioTime DeliveryDeadlines::get_owner_deadline(const MessageRecord& message)
       deadline = std::max(deadline, phase.start + kRecoveryLimit);
 
     std::optional<ScenarioTime> outage_end;
-    const auto insider = insider_end_times_[index].find(phase.components[message.source]);
     // Until a move, a reading can go only to the controller's earlier pump.
     const NodeIndex pump = message.kind == TrafficKind::kReading
                                ? evidence_.truth.get_pump(message.source, phase.start)
@@ -139,8 +137,6 @@ ScenarioTime DeliveryDeadlines::get_owner_deadline(const MessageRecord& message)
     if (pump != message.get_pump() && is_overloaded(pump)) deadline = std::max(deadline, phase.end);
     if (!phase.can_exchange_messages(message.get_controller(), pump)) {
       outage_end = phase.end;
-    } else if (insider != insider_end_times_[index].end()) {
-      outage_end = insider->second;
     } else if (const auto hold_time = find_late_hold_time(index, message.get_controller())) {
       outage_end = std::min(*hold_time, phase.end);
     } else if (phase.restarts_node(pump)) {

@@ -1,4 +1,4 @@
-// When each message is due, given the faults, the insiders and the load.
+// When each message is due, given the faults and the load.
 #pragma once
 
 #include "harness/check/evidence.h"
@@ -9,9 +9,9 @@ class DeliveryDeadlines {
  public:
   explicit DeliveryDeadlines(const Evidence& evidence);
 
-  /// The deadline if no fault and no insider affects the message.
+  /// The deadline if no fault affects the message.
   ScenarioTime get_base_deadline(const MessageRecord& message) const;
-  /// Returns kMaxTime if the message's ends are cut off, or exposed to an insider, to the end.
+  /// Returns kMaxTime if the message's ends are cut off to the end.
   ScenarioTime get_deadline(const MessageRecord& message) const;
   /// True if the offered load exceeds the capacity of the air around `pump`.
   bool is_overloaded(NodeIndex pump) const { return loads_.at(pump) > 1; }
@@ -30,7 +30,6 @@ class DeliveryDeadlines {
   /// By pump: offered load divided by capacity.
   std::map<NodeIndex, double> loads_;
   /// By phase.
-  std::vector<std::map<Component, ScenarioTime>> insider_end_times_;
   std::vector<std::vector<ScenarioTime>> table_hold_times_;
   std::vector<std::set<NodeIndex>> reassigned_pumps_;
 };

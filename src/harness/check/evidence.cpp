@@ -32,21 +32,6 @@ std::vector<ScenarioTime> Evidence::find_hold_times(const Phase& phase,
   return times;
 }
 
-std::map<Component, ScenarioTime> Evidence::find_insider_end_times(const Phase& phase) const {
-  std::map<Component, ScenarioTime> end_times;
-  for (const Exposure& exposure : phase.exposures) {
-    const ScenarioTime learned_at =
-        keys.find_time(exposure.receiver, phase.start, [&](const KeyEntry& entry) {
-          return keys.contains_id(entry.held.revoked, field.get_id(exposure.attacker));
-        });
-    if (learned_at == phase.start) continue;
-    ScenarioTime& time =
-        end_times.try_emplace(phase.components[exposure.receiver], phase.start).first->second;
-    time = std::max(time, std::min(learned_at, phase.end));
-  }
-  return end_times;
-}
-
 bool Evidence::may_see_move(const MessageRecord& command, ScenarioTime time) const {
   const ObservedState held = keys.get_entry(command.source, command.send_time).held;
   return std::ranges::any_of(run.get_steps(), [&](const Step& step) {

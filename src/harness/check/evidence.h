@@ -15,9 +15,6 @@ struct Evidence {
   ScenarioTime find_hold_time(const Phase& phase, const SignedOrder& order, NodeIndex node) const;
   /// The same for the first node of each component. The result is indexed by Component.
   std::vector<ScenarioTime> find_hold_times(const Phase& phase, const SignedOrder& order) const;
-  /// Returns, for each component that hears an attacker in `phase`, when the last of its nodes
-  /// that hear one learns of the revocation; at the latest, the end of the phase.
-  std::map<Component, ScenarioTime> find_insider_end_times(const Phase& phase) const;
   /// True if the table that the sender of `command` held at the send, or a later one that was
   /// signed by `time`, gives the controller to another pump.
   bool may_see_move(const MessageRecord& command, ScenarioTime time) const;

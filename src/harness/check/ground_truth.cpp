@@ -18,12 +18,7 @@ Phase make_phase(const Field& field, const Topology& topology, ScenarioTime star
               .step = step,
               .components = label_components(field, topology.get_link_filter())};
   for (NodeIndex node = 0; node < field.get_node_count(); ++node) {
-    const NodeCondition& condition = topology.get_condition(node);
-    if (!condition.is_active()) phase.components[node] = kInactive;
-    if (!condition.falsifies_routes || !condition.is_running()) continue;
-    for (const NodeIndex receiver : topology.find_receivers(node)) {
-      if (topology.get_condition(receiver).is_active()) phase.exposures.push_back({node, receiver});
-    }
+    if (!topology.get_condition(node).is_active()) phase.components[node] = kInactive;
   }
   return phase;
 }

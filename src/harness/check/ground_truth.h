@@ -12,12 +12,6 @@ namespace fieldmesh::harness {
 using Component = NodeIndex;
 inline constexpr Component kInactive = kUnreached;
 
-/// A stolen node that falsifies routes, and an active node that hears it.
-struct Exposure {
-  NodeIndex attacker;
-  NodeIndex receiver;
-};
-
 /// An interval [start, end) in which the topology is constant. It may be empty.
 struct Phase {
   ScenarioTime start{};
@@ -25,7 +19,6 @@ struct Phase {
   /// The step that starts the phase; null for the cold start.
   const Step* step = nullptr;
   std::vector<Component> components;
-  std::vector<Exposure> exposures;
   /// The pumps that have restarted and are cut off from their witnesses (docs/lockout.md).
   std::set<NodeIndex> waiting_pumps;
 

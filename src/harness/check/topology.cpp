@@ -53,14 +53,6 @@ LinkFilter Topology::get_link_filter() const {
   return [this](NodeIndex first, NodeIndex second) { return is_link_open(first, second); };
 }
 
-std::vector<NodeIndex> Topology::find_receivers(NodeIndex sender) const {
-  std::vector<NodeIndex> receivers;
-  for (const radio::Link link : links_.find_links(sender, radio::kLockSnrDb)) {
-    if (nodes_[sender].side == nodes_[link.receiver].side) receivers.push_back(link.receiver);
-  }
-  return receivers;
-}
-
 bool Topology::is_link_open(NodeIndex first, NodeIndex second) const {
   const Node& left = nodes_[first];
   const Node& right = nodes_[second];

@@ -21,8 +21,6 @@ class Topology {
   const NodeCondition& get_condition(NodeIndex node) const { return nodes_[node].condition; }
   /// Selects the links between active nodes that no fault cuts. It refers to this object.
   LinkFilter get_link_filter() const;
-  /// Returns the nodes that can receive a frame from `sender`, however rarely.
-  std::vector<NodeIndex> find_receivers(NodeIndex sender) const;
 
  private:
   struct Node {

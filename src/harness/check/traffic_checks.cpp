@@ -124,8 +124,8 @@ void check_traffic_flows(const Evidence& evidence, ViolationList& violations) {
                                to_seconds(message.delivery_time - message.send_time));
     } else if (!has_stolen_end(evidence, message)) {
       violations.count_exemption("traffic_flows",
-                                 "messages late or refused during a cold start, a fault, a "
-                                 "disconnection or an insider's attack");
+                                 "messages late or refused during a cold start, a fault or a "
+                                 "disconnection");
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include "host/time_text.h"
 #include "station/service/device_list.h"
+#include "station/service/route_alarms.h"
 #include "station/system_wall_clock.h"
 
 namespace fieldmesh::station {
@@ -155,6 +156,8 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
   static const ControllerTable no_controllers;
   const ControllerTable& controllers = health.controllers ? *health.controllers : no_controllers;
   const SiteIndex& sites = *health.sites.index;
+  static const client::Status no_node;
+  const client::Status& node = health.node ? *health.node : no_node;
   const bool has_node = health.node.has_value();
   const bool has_table = health.controllers.has_value();
   const bool has_database = health.available_bytes.has_value();
@@ -165,9 +168,13 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
       {"orders_missing", "critical", check_orders(health), has_node},
       {"restore_unconfirmed", "critical", check_quarantine(health), has_node},
       {"no_neighbors", "critical", check_neighbors(health), has_node},
-      {"key_contested", "critical",
-       check_key_suspects(controllers, health.node ? health.node->key_suspect : kNoNode, sites),
+      {"key_contested", "critical", check_key_suspects(controllers, node.key_suspect, sites),
        has_table},
+      {"route_suspect", "critical", check_route_suspects(node.route_suspects, sites), has_node},
+      {"silent_area", "critical",
+       check_silent_areas(controllers, health.time, std::chrono::duration<double>(node.uptime_s),
+                          sites),
+       has_node && has_table},
       {"identity_cloned", "critical", check_clones(controllers, health.time, sites), has_table},
       {"disk_lost", "warning", check_disk_loss(health), has_database},
       {"readings_lost", "warning", check_lost_readings(health.losses, sites), has_database},

@@ -8,7 +8,9 @@
 namespace fieldmesh::test {
 namespace {
 
-struct IdleHost final : NetworkClient, Observer, SilentStatusExchange {
+struct IdleHost final : NetworkClient, Observer, SilentStatusExchange, PacketInspector {
+  bool inspect_arrival(const Packet& /*packet*/) override { return false; }
+  void inspect_departure(Packet& /*packet*/, const Neighbor& /*next_hop*/) override {}
   bool is_segment_early(ByteView /*segment*/) const override { return false; }
   void handle_segment(NodeId /*origin*/, ByteView /*segment*/) override {}
   void handle_receipt(NodeId /*origin*/, const Receipt& /*receipt*/) override {}
@@ -54,14 +56,15 @@ class ForwarderTest : public testing::Test {
   Confirmer confirmer{links};
   RouteTable routes;
   Advertiser advertiser{environment, links, revocations, routes};
-  Router router{environment, links, monitor, revocations, routes, advertiser};
+  SuspicionTable suspicions{environment, routes};
+  Router router{environment, links, monitor, revocations, routes, advertiser, suspicions};
   std::array<ReversePaths::Entry, ReversePaths::kSetCount> path_entries{};
   ReversePaths reverse_paths{links.neighbors, path_entries};
   PathSearch path_search{environment, links, revocations};
   NextHops next_hops{environment, links, routes, reverse_paths};
   std::array<QueuedPacket, 32> packets{};
-  Forwarder forwarder{environment,   links,       confirmer, revocations, router,
-                      reverse_paths, path_search, next_hops, host,        packets};
+  Forwarder forwarder{environment, links,     confirmer, revocations, router, reverse_paths,
+                      path_search, next_hops, host,      host,        packets};
   int command_count = 0;
 };
 

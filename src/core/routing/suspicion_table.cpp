@@ -1,0 +1,130 @@
+#include "core/routing/suspicion_table.h"
+
+namespace fieldmesh {
+namespace {
+
+/// Less than one hop. A smaller gain needs no proof.
+constexpr Cost kMinCostGain = kUnitCost * 3 / 4;
+/// A sinkhole beside the pump needs no false cost, so sequence numbers are checked there. If all
+/// nodes checked them, each jump of the pump would cause thousands of checks.
+constexpr Cost kMaxSequenceCheckCost = 5 * kUnitCost / 2;
+/// A true shortcut reaches each further node only after its check. Beyond this cost, that would
+/// take too long for a node that has no other route.
+constexpr Cost kMaxBlockingCheckCost = 8 * kUnitCost;
+/// Leaves room for other neighbours, however many pumps one of them invents.
+constexpr std::ptrdiff_t kMaxEntriesPerNeighbor = 3;
+
+}  // namespace
+
+RouteAdverts SuspicionTable::filter_adverts(const Neighbor& sender, const RouteAdverts& adverts) {
+  const auto has_entry = [&](auto predicate) {
+    return std::ranges::any_of(entries_, [&](const Suspicion& entry) {
+      return entry.neighbor_id == sender.id && predicate(entry);
+    });
+  };
+  const bool is_ignored =
+      has_entry([](const Suspicion& entry) { return entry.covers_all_pumps(); });
+  const bool is_checked = has_entry([](const Suspicion& entry) { return !entry.is_idle(); });
+  RouteAdverts accepted;
+  const RouteAdvert* unchecked = nullptr;
+  for (const RouteAdvert& advert : adverts) {
+    const bool is_retraction = advert.cost == kInfiniteCost;
+    const bool is_withheld = is_implausible(sender, advert);
+    Suspicion* entry = find_entry(sender.id, advert.pump_id);
+    if (entry != nullptr) {
+      entry->advert = advert;
+      entry->is_advert_withheld = is_withheld;
+      entry->has_retracted |= is_retraction;
+    }
+    if (!is_retraction && (is_ignored || (entry != nullptr && entry->is_distrusted()))) {
+      accepted.push_back({.pump_id = advert.pump_id});
+    } else if (!is_withheld) {
+      accepted.push_back(advert);
+    } else if (unchecked == nullptr || advert.pump_id == routes_.get_routes()[0].pump_id) {
+      unchecked = &advert;
+    }
+  }
+  // One check at a time is enough for a neighbour that lies about every pump.
+  const Instant now = environment_.get_time();
+  if (unchecked == nullptr || is_checked || now < check_budget_.get_available_time())
+    return accepted;
+  if (Suspicion* entry = start_first_check(sender.id, *unchecked)) {
+    entry->is_advert_withheld = true;
+    check_budget_.consume_token(now);
+  }
+  return accepted;
+}
+
+bool SuspicionTable::is_implausible(const Neighbor& sender, const RouteAdvert& advert) const {
+  if (advert.cost == kInfiniteCost || sender.id == advert.pump_id) return false;
+  const Route* route = routes_.find_route(advert.pump_id);
+  if (route == nullptr) return false;
+  const bool is_needed = !route->is_reachable() || route->next_hop == sender.index;
+  if (is_needed && advert.cost > kMaxBlockingCheckCost) return false;
+  const int cost = advert.cost + routes_.get_link_cost(sender.index);
+  return cost + kMinCostGain < baselines.get_baseline(advert.pump_id) * 3 / 4 ||
+         (advert.cost <= kMaxSequenceCheckCost &&
+          baselines.is_implausible(advert.pump_id, advert.distance.get_sequence()));
+}
+
+bool SuspicionTable::is_new_candidate(const Neighbor& sender, const RouteAdvert& advert) const {
+  const Route* route = routes_.find_route(advert.pump_id);
+  if (route == nullptr || advert.cost == kInfiniteCost || sender.id == advert.pump_id) return false;
+  const int link_cost = routes_.get_link_cost(sender.index);
+  const Cost baseline = baselines.get_baseline(advert.pump_id);
+  const int rank = advert.distance.get_rank();
+  if (baseline == 0 || rank + link_cost >= baseline + kUnitCost) return false;
+  // A rank is a lower bound of the cost, and only a false one can close a loop.
+  const int known_rank = routes_.get_advertised_distance(*route, sender.index).get_rank();
+  return rank + kMinCostGain < known_rank - known_rank / 32;
+}
+
+bool SuspicionTable::accept_beacon_advert(const Neighbor& sender, const RouteAdvert& advert) {
+  if (!is_implausible(sender, advert) && !is_new_candidate(sender, advert)) return true;
+  query_advert(sender, advert.pump_id);
+  return false;
+}
+
+void SuspicionTable::query_advert(const Neighbor& sender, NodeId pump_id) {
+  const Instant now = environment_.get_time();
+  const bool is_checked = std::ranges::any_of(entries_, [&](const Suspicion& entry) {
+    return entry.neighbor_id == sender.id && (!entry.is_idle() || now < entry.send_at);
+  });
+  if (!is_checked && !pending_query && query_budget_.try_consume_token(now))
+    pending_query = {sender.id, pump_id};
+}
+
+Suspicion* SuspicionTable::start_first_check(NodeId neighbor_id, const RouteAdvert& advert) {
+  const Instant now = environment_.get_time();
+  Suspicion* entry = find_entry(neighbor_id, advert.pump_id);
+  if (entry == nullptr) {
+    const bool has_too_many = std::ranges::count(entries_, neighbor_id, &Suspicion::neighbor_id) >=
+                              kMaxEntriesPerNeighbor;
+    const auto get_value = [&](const Suspicion& other) {
+      const bool is_kept = !other.is_idle() || (has_too_many && other.neighbor_id != neighbor_id);
+      return is_kept ? kNever : other.expires_at;
+    };
+    entry = std::ranges::min_element(entries_, {}, get_value);
+    if (get_value(*entry) == kNever) return nullptr;
+    *entry = {.neighbor_id = neighbor_id, .advert = advert};
+  } else if (!entry->is_idle() || now < entry->send_at) {
+    return nullptr;
+  } else if (now >= entry->expires_at) {
+    *entry = {.neighbor_id = neighbor_id, .advert = advert};
+  }
+  if (!entry->is_advert_withheld) entry->advert = advert;
+  entry->check = Suspicion::Check::kFirst;
+  entry->send_at = now;
+  entry->expires_at = now + kSuspicionMemory;
+  entry->sample = {};
+  return entry;
+}
+
+Suspicion* SuspicionTable::find_entry(NodeId neighbor_id, NodeId pump_id) {
+  Suspicion* entry = std::ranges::find_if(entries_, [&](const Suspicion& other) {
+    return other.neighbor_id == neighbor_id && other.get_pump_id() == pump_id;
+  });
+  return entry != entries_.end() ? entry : nullptr;
+}
+
+}  // namespace fieldmesh
