@@ -7,8 +7,10 @@
 namespace fieldmesh {
 namespace {
 
-/// `fieldmesh-station` has it, because programs are in the station's files.
-constexpr const char* kProgramCommandName = "program";
+/// `fieldmesh-station` runs these, because they use the station's files.
+constexpr std::array<std::pair<std::string_view, const char*>, 2> kStationCommands{
+    {{"program", "Schedule irrigation: set, preview, pause and review programs"},
+     {"alarms", "List the active alarms of a pump"}}};
 
 /// In the order of --help.
 void add_commands(CLI::App& app) {
@@ -27,8 +29,8 @@ void add_commands(CLI::App& app) {
   add_send_command(app);
   add_inbox_command(app);
   add_valve_command(app);
-  app.add_subcommand(kProgramCommandName,
-                     "Schedule irrigation: set, preview, pause and review programs");
+  for (const auto& [name, description] : kStationCommands)
+    app.add_subcommand(std::string(name), description);
 }
 
 /// Replaces this process with the program `name`. Returns an exit code only if that fails.
@@ -48,7 +50,8 @@ int main(int argc, char** argv) {
   if (std::ranges::count(fieldmesh::kHarnessCommands, name, &fieldmesh::HarnessCommand::name) > 0) {
     return fieldmesh::execute_sibling_program("fieldmesh-harness", argv);
   }
-  if (name == fieldmesh::kProgramCommandName)
+  if (std::ranges::any_of(fieldmesh::kStationCommands,
+                          [name](const auto& command) { return command.first == name; }))
     return fieldmesh::execute_sibling_program("fieldmesh-station", argv);
   return fieldmesh::run_command_line("fieldmesh",
                                      "Operate, plan and test an encrypted irrigation mesh",

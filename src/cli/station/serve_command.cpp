@@ -7,6 +7,7 @@
 #include <future>
 
 #include "cli/station/station_command.h"
+#include "host/duration_text.h"
 #include "host/file.h"
 #include "host/site_list.h"
 #include "station/service/background_tasks.h"
@@ -24,6 +25,8 @@ struct ServeOptions {
   BrokerOptions broker;
   std::optional<std::string> password_path;
   std::optional<int> retained_day_count;
+  std::optional<std::string> alarm_command;
+  BackupPolicy backup;
 };
 
 BrokerOptions load_broker_options(const ServeOptions& options) {
@@ -93,6 +96,16 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
   }
   tasks.push_back(
       std::async(std::launch::async, run_programs, std::ref(station), stop_source.get_token()));
+  tasks.push_back(std::async(std::launch::async, run_alarm_monitor, std::ref(station),
+                             stop_source.get_token()));
+  if (options.alarm_command) {
+    tasks.push_back(std::async(std::launch::async, run_alarm_command, std::ref(station),
+                               *options.alarm_command, stop_source.get_token()));
+  }
+  if (!options.backup.directory.empty()) {
+    tasks.push_back(std::async(std::launch::async, run_backups, std::ref(station), options.backup,
+                               stop_source.get_token()));
+  }
   if (options.retained_day_count) {
     tasks.push_back(std::async(std::launch::async, run_retention, std::ref(station),
                                std::chrono::days(*options.retained_day_count),
@@ -104,9 +117,40 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);
   stop_source.request_stop();
-  for (const auto& task : tasks) task.wait_for(kStopTimeout);
+  const auto deadline = std::chrono::steady_clock::now() + kStopTimeout;
+  for (const auto& task : tasks) task.wait_until(deadline);
   // All state survives a kill, so a stalled client or broker need not delay the exit.
   std::quick_exit(0);
+}
+
+void add_backup_options(CLI::App& command, BackupPolicy& policy) {
+  CLI::Option* directory =
+      command
+          .add_option_function<std::string>(
+              "--backup-directory",
+              [&policy](const std::string& path) {
+                if (path.empty())
+                  throw CLI::ValidationError("--backup-directory", "the path is empty");
+                policy.directory = path;
+              },
+              "Make scheduled backups here, on a second disk")
+          ->type_name("DIR");
+  const auto store_interval = [&policy](const std::string& text) {
+    policy.interval = std::chrono::seconds(parse_duration(text).value_or(0));
+    if (policy.interval <= 0s || policy.interval > std::chrono::years(1))
+      throw CLI::ValidationError("--backup-every",
+                                 "expected a time of up to a year, such as 6h or 90m");
+  };
+  command
+      .add_option_function<std::string>("--backup-every", store_interval,
+                                        "Their interval (default: 6h)")
+      ->type_name("TIME")
+      ->needs(directory);
+  command.add_option("--backup-keep", policy.kept_count, "How many to keep (default: 4)")
+      ->transform(strip_leading_zeros)
+      ->type_name("COUNT")
+      ->check(CLI::Range(1, 1000).description(""))
+      ->needs(directory);
 }
 
 void add_mqtt_options(CLI::App& command, ServeOptions& options) {
@@ -158,6 +202,11 @@ void add_serve_command(CLI::App& parent) {
       ->transform(strip_leading_zeros)
       ->type_name("DAYS")
       ->check(CLI::Range(1, 36500).description(""));
+  command
+      .add_option("--alarm-command", options.alarm_command,
+                  "Run this shell command when an alarm is raised, changes or clears")
+      ->type_name("COMMAND");
+  add_backup_options(command, options.backup);
   add_mqtt_options(command, options);
 }
 

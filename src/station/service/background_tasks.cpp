@@ -5,6 +5,8 @@
 #include <condition_variable>
 #include <utility>
 
+#include "station/service/alarm_monitor.h"
+#include "station/service/alarm_notifier.h"
 #include "station/service/mqtt_session.h"
 #include "station/service/program_scheduler.h"
 #include "station/service/pruning.h"
@@ -18,6 +20,7 @@ constexpr seconds kMinReconnectDelay{1};
 constexpr seconds kMaxReconnectDelay{8};
 constexpr seconds kRetentionInterval{60};
 constexpr std::chrono::milliseconds kProgramInterval{500};
+constexpr seconds kBackupCheckInterval{2};
 /// Bounds the rate of fsync calls.
 constexpr seconds kSaveInterval{1};
 
@@ -119,6 +122,36 @@ void run_programs(StationContext& station, const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     station.program_alarms.set_value(scheduler.advance_programs());
     sleep_unless_stopped(kProgramInterval, stop_token);
+  }
+}
+
+void run_alarm_monitor(StationContext& station, const std::stop_token& stop_token) {
+  AlarmMonitor monitor(station);
+  // The other tasks report their first results meanwhile.
+  sleep_unless_stopped(kProgramInterval, stop_token);
+  while (!stop_token.stop_requested()) {
+    monitor.update_alarms();
+    sleep_unless_stopped(AlarmMonitor::kInterval, stop_token);
+  }
+}
+
+void run_alarm_command(StationContext& station, const std::string& command,
+                       const std::stop_token& stop_token) {
+  AlarmNotifier notifier(station.directory, command);
+  while (!stop_token.stop_requested()) {
+    if (const auto snapshot = station.alarms.get_value())
+      station.alarm_command_error.set_value(notifier.deliver_changes(*snapshot));
+    // Longer than the monitor's, so that each call has a later evaluation.
+    sleep_unless_stopped(AlarmMonitor::kInterval + seconds(1), stop_token);
+  }
+}
+
+void run_backups(StationContext& station, const BackupPolicy& policy,
+                 const std::stop_token& stop_token) {
+  BackupSchedule schedule(station, policy);
+  while (!stop_token.stop_requested()) {
+    schedule.run_due_backup(stop_token);
+    sleep_unless_stopped(kBackupCheckInterval, stop_token);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "station/service/access_token.h"
+#include "station/service/backup_schedule.h"
 #include "station/service/mqtt_client.h"
 #include "station/service/service_state.h"
 #include "station/service/station_context.h"
@@ -25,5 +26,12 @@ void run_retention(StationContext& station, std::chrono::days max_age,
 
 /// Runs the irrigation programs until `stop_token` is set.
 void run_programs(StationContext& station, const std::stop_token& stop_token);
+
+/// Each runs until `stop_token` is set.
+void run_alarm_monitor(StationContext& station, const std::stop_token& stop_token);
+void run_alarm_command(StationContext& station, const std::string& command,
+                       const std::stop_token& stop_token);
+void run_backups(StationContext& station, const BackupPolicy& policy,
+                 const std::stop_token& stop_token);
 
 }  // namespace fieldmesh::station

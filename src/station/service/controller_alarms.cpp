@@ -2,6 +2,7 @@
 
 #include "pump/clone_detector.h"
 #include "pump/pump_store.h"
+#include "pump/valve_position.h"
 #include "station/outcome_lists.h"
 #include "station/service/device_list.h"
 
@@ -73,6 +74,25 @@ std::optional<std::string> check_unlisted_controllers(std::vector<NodeId> ids,
   return fmt::format(
       "{} controller(s) are heard, but the site list lacks them or has them in storage ({}), so a "
       "block may miss them; update the roster, and copy the current sites.json to this pump",
+      ids.size(), format_device_list(ids, sites));
+}
+
+std::vector<NodeId> query_overdue_ids(const PumpStore& store, const ControllerTable& table,
+                                      WallTime now) {
+  std::vector<NodeId> ids;
+  for (const auto& [id, entry] : table.entries) {
+    if (entry.state != ControllerState::kRevoked &&
+        infer_valve_state(store, id, /*is_revoked=*/false, now).is_overdue)
+      ids.push_back(id);
+  }
+  return ids;
+}
+
+std::optional<std::string> check_overdue_valves(const std::vector<NodeId>& ids,
+                                                const SiteIndex& sites) {
+  if (ids.empty()) return std::nullopt;
+  return fmt::format(
+      "{} valve(s) have not confirmed a command or the end of an opening ({}); check them",
       ids.size(), format_device_list(ids, sites));
 }
 

@@ -9,7 +9,12 @@ namespace fieldmesh::station {
 std::vector<NodeId> query_interrupted_ids(const Database& database, WallTime now);
 /// Returns the controllers that this pump or another has heard and `sites` lacks, revoked or not.
 std::vector<NodeId> query_unlisted_ids(const Database& database, const SiteIndex& sites);
+/// Returns the unrevoked controllers whose ValveState is overdue.
+std::vector<NodeId> query_overdue_ids(const PumpStore& store, const ControllerTable& table,
+                                      WallTime now);
 
+std::optional<std::string> check_overdue_valves(const std::vector<NodeId>& ids,
+                                                const SiteIndex& sites);
 std::optional<std::string> check_interruptions(const std::vector<NodeId>& ids,
                                                const SiteIndex& sites);
 std::optional<std::string> check_unlisted_controllers(std::vector<NodeId> ids,

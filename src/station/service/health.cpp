@@ -1,6 +1,7 @@
 #include "station/service/health.h"
 
 #include "host/time_text.h"
+#include "station/service/backup_schedule.h"
 #include "station/service/device_list.h"
 #include "station/service/route_alarms.h"
 #include "station/system_wall_clock.h"
@@ -42,6 +43,10 @@ void query_node(StationContext& station, Health& health) {
   }
   health.controllers = load_controller_table(pump, directory.open_store(), *health.sites.index);
   if (health.recovery) health.recovery->add_unreported_controllers(*health.controllers);
+  try_store_access([&] {
+    health.overdue_ids =
+        query_overdue_ids(directory.open_store(), *health.controllers, health.time);
+  });
 }
 
 Message check_pump_revocation(const Health& health) {
@@ -133,7 +138,9 @@ Health collect_health(StationContext& station) {
                 .sites = station.sites.get_snapshot(),
                 .bridge = station.bridge_status.get_value(),
                 .retention_error = station.retention_error.get_value(),
-                .programs = station.program_alarms.get_value()};
+                .programs = station.program_alarms.get_value(),
+                .backup = station.backup_status.get_value(),
+                .alarm_command_error = station.alarm_command_error.get_value()};
   for (const auto collect_part : {inspect_database, query_node}) {
     try {
       collect_part(station, health);
@@ -183,6 +190,9 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
       {"outbox_filling", "warning", check_outboxes(controllers, health.time, sites), has_table},
       {"irrigation_interrupted", "warning", check_interruptions(health.interrupted_ids, sites),
        has_database},
+      {"valve_overdue", "critical",
+       check_overdue_valves(health.overdue_ids.value_or(std::vector<NodeId>{}), sites),
+       health.overdue_ids.has_value()},
       {"program_failed", "critical", health.programs.failure},
       {"program_incomplete", "warning", health.programs.incomplete_run},
       {"clock_wrong", "warning", check_clocks(health), has_database},
@@ -196,6 +206,9 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
       {"replaced_not_revoked", "warning", check_replaced_devices(health), has_table},
       {"failover_active", "warning", check_failover(controllers, sites), has_table},
       {"moves_pending", "warning", check_pending_moves(health), has_table},
+      {"backup_overdue", "warning", check_backup_age(health.backup, health.time)},
+      {"backup_on_same_disk", "warning", check_backup_disk(health.backup)},
+      {"alarm_command_failed", "warning", health.alarm_command_error},
       {"mqtt_down", "warning", check_bridge(health)},
       {"retention_failed", "warning", health.retention_error}};
   for (Alarm& alarm : alarms) {

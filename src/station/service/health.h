@@ -18,6 +18,8 @@ struct Health {
   SiteListCache::Snapshot sites;
   std::vector<NodeId> interrupted_ids;
   std::vector<NodeId> unlisted_ids;
+  /// Empty if the valves' states are unknown.
+  std::optional<std::vector<NodeId>> overdue_ids;
   ReadingLosses losses;
   std::optional<Recovery> recovery;
   std::uintmax_t database_bytes = 0;
@@ -28,6 +30,8 @@ struct Health {
   std::optional<std::string> retention_error;
   std::optional<std::string> clock_fault;
   ProgramAlarms programs;
+  BackupStatus backup;
+  std::optional<std::string> alarm_command_error;
   /// From the previous collect_health().
   AlarmMessages last_alarms;
 };

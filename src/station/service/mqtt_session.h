@@ -63,6 +63,7 @@ class MqttSession {
   void publish_next_event();
   void publish_next_response();
   void publish_checkpoint();
+  void publish_alarms();
   /// Returns `commands_.end()` if no command may start now.
   std::deque<MqttCommand>::iterator find_next_command();
   void execute_commands();
@@ -88,6 +89,8 @@ class MqttSession {
   PublishCheckpoint checkpoint_;
   std::optional<PacketId> checkpoint_packet_;
   SteadyTime next_checkpoint_time_;
+  std::optional<AlarmSnapshot> published_alarms_;
+  std::optional<PacketId> alarm_packet_;
   std::optional<std::string> error_;
   /// Set until the broker accepts the next event, which is sent alone.
   std::optional<std::string> event_refusal_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "station/service/alarm_snapshot.h"
 #include "station/service/clock_monitor.h"
 #include "station/service/command_dispatcher.h"
 
@@ -37,6 +38,16 @@ struct ProgramAlarms {
   std::optional<std::string> failure;
 };
 
+/// The default is that of a station without scheduled backups.
+struct BackupStatus {
+  std::optional<WallTime> last_time;
+  /// The next backup is overdue after this time.
+  WallTime deadline = WallTime::max();
+  /// Why the last attempt has failed.
+  std::optional<std::string> error;
+  bool is_on_same_disk = false;
+};
+
 /// The messages of the active alarms, by code.
 using AlarmMessages = std::map<std::string, std::string>;
 
@@ -54,7 +65,11 @@ struct StationContext {
   Synchronized<std::optional<BridgeStatus>> bridge_status;
   Synchronized<std::optional<std::string>> retention_error;
   Synchronized<ProgramAlarms> program_alarms;
+  Synchronized<BackupStatus> backup_status;
+  Synchronized<std::optional<std::string>> alarm_command_error;
   Synchronized<AlarmMessages> last_alarms;
+  /// Empty until the AlarmMonitor has evaluated them.
+  Synchronized<std::optional<AlarmSnapshot>> alarms;
 };
 
 }  // namespace fieldmesh::station
