@@ -1,12 +1,17 @@
 """Defines programs, and reads from the controllers' logs when their valves were open."""
 
+import csv
+import io
 import re
 import time
 from datetime import datetime
 
 from local_mesh import LocalMesh
+from local_station import LocalStation
 
 VALVE_LINE = re.compile(r"^\[(.*?)\].* the valve is (open|closed)$", re.MULTILINE)
+# The error bound of a send time is a little over a second.
+TIME_TOLERANCE_S = 2
 
 
 class ValveLogs:
@@ -60,6 +65,27 @@ class ValveLogs:
         for node_id, periods in windows.items():
             for begin, end in self.list_openings(node_id):
                 assert any(first <= begin and end <= last for first, last in periods), node_id
+
+    def check_export(self, rows: list[dict[str, str]], node_ids: list[int]) -> None:
+        """Asserts that `rows` are the openings. A row that is not exact may be longer."""
+        for node_id in node_ids:
+            openings = self.list_openings(node_id)
+            node_rows = [row for row in rows if row["controller"] == str(node_id)]
+            assert len(node_rows) == len(openings), (node_id, node_rows, openings)
+            for row, (begin, end) in zip(node_rows, openings):
+                opened_at, closed_at = (
+                    datetime.fromisoformat(row[name]).timestamp()
+                    for name in ("opened_at", "closed_at"))
+                excess_s = float(row["minutes"]) * 60 - (end - begin)
+                assert excess_s > -TIME_TOLERANCE_S, (row, begin, end)
+                if row["exact"] == "1":
+                    errors = (opened_at - begin, closed_at - end, excess_s)
+                    assert max(map(abs, errors)) < TIME_TOLERANCE_S, (row, begin, end)
+
+
+def read_irrigation_export(station: LocalStation) -> list[dict[str, str]]:
+    text = station.run_command("export", "--irrigation", "--sites", station.site_list_path).stdout
+    return list(csv.DictReader(io.StringIO(text.removeprefix("\ufeff"))))
 
 
 def make_definition(*steps: tuple[str, int], delay_s: float = 3, **fields: object) -> dict:

@@ -3,6 +3,7 @@
 #include "cli/station/station_command.h"
 #include "cli/terminal.h"
 #include "station/service/csv_export.h"
+#include "station/service/irrigation_log.h"
 #include "station/service/reading_merge.h"
 
 namespace fieldmesh::station {
@@ -13,6 +14,7 @@ struct ExportOptions {
   std::optional<std::string> site_list_path;
   QueryParameters parameters;
   bool includes_standby = false;
+  bool is_irrigation = false;
 };
 
 /// `reader` is a ReadingScan or a ReadingMerge.
@@ -26,6 +28,27 @@ void write_csv(Reader&& reader, const SiteIndex& sites) {
     if (::isatty(STDOUT_FILENO) == 0)
       report_progress(cursor_count - reader.get_remaining_cursor_count(), cursor_count);
   }
+}
+
+/// Of several copies of one open, the first that knows its end counts.
+void write_irrigation_csv(const std::vector<PumpDirectory>& directories, const SiteIndex& sites,
+                          const QueryParameters& parameters) {
+  std::map<std::tuple<NodeId, StreamId, SequenceNumber>, Watering> copies;
+  for (const PumpDirectory& directory : directories) {
+    for (const Watering& watering : query_waterings(directory, sites, parameters)) {
+      Watering& copy = copies
+                           .try_emplace({watering.controller, watering.message_id.stream,
+                                         watering.message_id.sequence},
+                                        watering)
+                           .first->second;
+      if (copy.end_reason == "unknown" || copy.end_reason == "running") copy = watering;
+    }
+  }
+  std::multimap<WallTime, const Watering*> waterings;
+  for (const auto& [key, watering] : copies) waterings.emplace(watering.opened_at, &watering);
+  std::cout << kWateringCsvHeader;
+  for (const auto& [time, watering] : waterings) std::cout << format_watering_row(*watering, sites);
+  std::cout << std::flush;
 }
 
 /// Two networks give the same ids to different devices.
@@ -52,6 +75,7 @@ void run_export(const ExportOptions& options, Output& output) {
     directories.push_back(find_pump_directory(path));
   check_same_network(directories);
   const std::shared_ptr<const SiteIndex> sites = load_sites(options.site_list_path, directories);
+  if (options.is_irrigation) return write_irrigation_csv(directories, *sites, options.parameters);
 
   std::vector<Database> databases;
   for (const PumpDirectory& directory : directories) {
@@ -87,6 +111,10 @@ void add_export_command(CLI::App& parent) {
   add_parameter("from", "TIME", "Received at or after 2027-01-08 (UTC) or 2027-01-08T06:00:00Z");
   add_parameter("to", "TIME", "Received before this time");
   add_parameter("after", "CURSOR", "Continue after the last cursor of an earlier export");
+  command
+      .add_flag("--irrigation", options->is_irrigation,
+                "List what was watered instead; --from and --to select by the opening")
+      ->excludes("--after");
 }
 
 }  // namespace fieldmesh::station

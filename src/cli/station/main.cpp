@@ -8,6 +8,7 @@ void add_commands(CLI::App& app) {
   add_serve_command(app);
   add_program_command(app);
   add_alarms_command(app);
+  add_token_command(app);
   add_export_command(app);
   add_coverage_command(app);
   add_backup_command(app);

@@ -9,6 +9,7 @@ namespace fieldmesh::station {
 void add_serve_command(CLI::App& parent);
 void add_program_command(CLI::App& parent);
 void add_alarms_command(CLI::App& parent);
+void add_token_command(CLI::App& parent);
 void add_export_command(CLI::App& parent);
 void add_coverage_command(CLI::App& parent);
 void add_backup_command(CLI::App& parent);

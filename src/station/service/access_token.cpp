@@ -2,6 +2,7 @@
 
 #include "crypto/host_crypto.h"
 #include "host/file.h"
+#include "station/service/named_token.h"
 #include "station/service/service_error.h"
 #include "station/token_file.h"
 
@@ -40,8 +41,10 @@ std::string AccessToken::reload_text() const {
   return last_text_;
 }
 
-void AccessToken::check_candidate(std::string_view candidate) const {
-  if (is_equal_constant_time(to_bytes(candidate), to_bytes(reload_text()))) return;
+TokenHolder AccessToken::check_candidate(std::string_view candidate) const {
+  const std::string text = reload_text();
+  if (is_equal_constant_time(to_bytes(candidate), to_bytes(text))) return {};
+  if (auto holder = NamedTokens(path_).find_holder(candidate, text)) return *std::move(holder);
   throw ServiceError("unauthorized", "the token is missing or wrong; use the one in the pump's {}",
                      path_.filename().native());
 }

@@ -4,6 +4,8 @@
 #include <mutex>
 #include <string>
 
+#include "station/service/token_holder.h"
+
 namespace fieldmesh::station {
 
 /// A secret that authorizes changes. Each use reads its file, so deleting that revokes it at once.
@@ -13,9 +15,10 @@ class AccessToken {
 
   /// Reads the file, after writing a random token to it if it does not exist.
   std::string load_text() const;
-  /// Throws ServiceError unless `candidate` is the token. While the file is unreadable, but neither
-  /// deleted nor changed, that is the last one read, so that a failed disk prevents no close.
-  void check_candidate(std::string_view candidate) const;
+  /// Throws ServiceError unless `candidate` is the token or one of its NamedTokens. While the file
+  /// is unreadable, but neither deleted nor changed, the token is the last one read, so that a
+  /// failed disk prevents no close.
+  TokenHolder check_candidate(std::string_view candidate) const;
 
  private:
   std::string reload_text() const;

@@ -1,5 +1,7 @@
 #include "station/service/command_executor.h"
 
+#include "station/service/named_token.h"
+
 namespace fieldmesh::station {
 namespace {
 
@@ -13,9 +15,13 @@ constexpr std::chrono::milliseconds kMinHttpDelay{100};
 }  // namespace
 
 Json CommandExecutor::execute_command(const StationCommand& command, const CommandSource& source) {
-  if (command.controller) return send_to_controller(*command.controller, command.request, &source);
+  check_token_scope(command, *sites_.get_snapshot().index);
+  Json request = command.request;
+  add_holder_name(command.holder, request);
+  if (command.controller)
+    return send_to_controller(*command.controller, std::move(request), &source);
   const std::scoped_lock lock(group_mutex_);
-  return send_to_group(command.block, command.request, &source);
+  return send_to_group(command.block, std::move(request), &source);
 }
 
 Json CommandExecutor::send_to_controller(NodeId controller, Json request,

@@ -3,6 +3,7 @@
 
 #include "client/valve_client.h"
 #include "station/service/service_error.h"
+#include "station/service/token_holder.h"
 
 namespace fieldmesh::station {
 
@@ -13,6 +14,7 @@ struct StationCommand {
   client::ValveGroup block;
   /// The node's method and its parameters.
   Json request;
+  TokenHolder holder;
 
   bool is_group() const { return !controller; }
   /// Such a command runs ahead of the groups that precede it, and of the commands that wait for

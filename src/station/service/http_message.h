@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "station/service/service_error.h"
+#include "station/service/token_holder.h"
 
 namespace fieldmesh::station {
 
@@ -25,6 +26,8 @@ struct HttpRequest {
   std::multimap<std::string, std::string> headers;
   std::string body;
   std::string remote_address;
+  /// Set for a POST, once its token has been checked.
+  TokenHolder holder;
   /// When the kernel received the last byte, to kArrivalResolution.
   std::chrono::steady_clock::time_point arrival_time;
 };

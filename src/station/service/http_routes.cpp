@@ -9,6 +9,7 @@
 #include "station/service/controller_json.h"
 #include "station/service/coverage_json.h"
 #include "station/service/csv_export.h"
+#include "station/service/irrigation_log.h"
 #include "station/service/metrics.h"
 #include "station/service/program_requests.h"
 #include "station/service/receive_time.h"
@@ -25,6 +26,7 @@ constexpr int kMaxPingCount = 24;
 constexpr int kMaxOrderCount = 8;
 /// Early in a rotation, the whole list of unconfirmed controllers takes megabytes.
 constexpr std::size_t kListedControllerCount = 1000;
+constexpr std::size_t kMaxWateringCount = 10'000;
 constexpr std::string_view kControllerPrefix = "/api/v1/controllers/";
 
 NodeId get_path_controller(const HttpRequest& request) {
@@ -183,6 +185,15 @@ HttpResponse serve_gaps(StationContext& station, const HttpRequest& /*request*/)
       query_gaps(station.directory.open_database(), *station.sites.get_snapshot().index));
 }
 
+HttpResponse serve_irrigation(StationContext& station, const HttpRequest& request) {
+  const auto sites = station.sites.get_snapshot().index;
+  Json waterings = Json::array();
+  for (const Watering& watering :
+       query_waterings(station.directory, *sites, request.parameters, kMaxWateringCount))
+    waterings.push_back(encode_watering(watering, *sites));
+  return make_json_response({{"waterings", std::move(waterings)}});
+}
+
 ProgramRequests make_program_requests(StationContext& station) {
   return {station.directory, station.sites.get_snapshot().index};
 }
@@ -257,7 +268,8 @@ Json ping_controller(StationContext& station, const HttpRequest& request) {
 }
 
 HttpResponse make_mutation_response(const HttpRequest& request, const Json& result) {
-  spdlog::info("POST {} from {}: {}", request.path, request.remote_address,
+  spdlog::info("POST {} from {}{}: {}", request.path, request.remote_address,
+               request.holder.name.empty() ? "" : " by " + request.holder.name,
                serialize_json(result.value("counts", result)));
   return make_json_response(result);
 }
@@ -268,8 +280,10 @@ void submit_command(StationContext& station, MessageKind kind, bool is_group,
   client::Request body(request.body);
   const auto id = body.take_optional<std::string>("id");
   const auto controller = is_group ? std::nullopt : std::optional(get_path_controller(request));
+  StationCommand command = parse_command(kind, controller, id, body);
+  command.holder = request.holder;
   station.http_commands.submit_command(
-      parse_command(kind, controller, id, body),
+      std::move(command),
       {request.arrival_time - kArrivalResolution, request.arrival_time + kArrivalResolution},
       [request, respond](const client::Reply<Json>& reply) {
         respond(reply ? make_mutation_response(request, *reply)
@@ -319,6 +333,9 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
     routes.push_back(
         {"POST", path, lane,
          [&station, handler](const HttpRequest& request, const HttpResponder& respond) {
+           if (!request.holder.blocks.empty())
+             throw ServiceError("forbidden", "the token {} can only operate valves",
+                                request.holder.name);
            check_parameters(request, {});
            respond(make_mutation_response(request, handler(station, request)));
          }});
@@ -345,6 +362,7 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
   add_query("/api/v1/coverage", HttpLane::kDatabase, serve_coverage);
   add_query("/api/v1/recovery", HttpLane::kNode, serve_without_parameters<serve_recovery>);
   add_query("/api/v1/gaps", HttpLane::kDatabase, serve_without_parameters<serve_gaps>);
+  add_query("/api/v1/irrigation", HttpLane::kDatabase, serve_irrigation);
   add_query("/api/v1/open-valves", HttpLane::kNode, serve_without_parameters<serve_open_valves>);
   add_query("/api/v1/programs", HttpLane::kDatabase, serve_without_parameters<serve_programs>);
   add_query("/api/v1/programs/preview", HttpLane::kNode, serve_program_preview);

@@ -82,7 +82,7 @@ void HttpServer::dispatch_request(HttpRequest request, const HttpResponder& resp
     std::string().swap(request.body);
   }
   std::string key = route->is_shareable ? request.target : "";
-  auto handler = [this, route, request = std::move(request)](const HttpResponder& respond) {
+  auto handler = [this, route, request = std::move(request)](const HttpResponder& respond) mutable {
     if (const auto refusal = request.is_query() ? std::nullopt : check_token(request))
       return respond(*refusal);
     route->handle_request(request, respond);
@@ -90,9 +90,9 @@ void HttpServer::dispatch_request(HttpRequest request, const HttpResponder& resp
   queues_.at(route->lane).submit_request(std::move(key), std::move(handler), responder);
 }
 
-std::optional<HttpResponse> HttpServer::check_token(const HttpRequest& request) const {
+std::optional<HttpResponse> HttpServer::check_token(HttpRequest& request) const {
   try {
-    token_.check_candidate(get_token(request));
+    request.holder = token_.check_candidate(get_token(request));
     return std::nullopt;
   } catch (const ServiceError& error) {
     HttpResponse refusal = make_exception_response(error);

@@ -25,8 +25,8 @@ class HttpServer {
 
  private:
   void dispatch_request(HttpRequest request, const HttpResponder& responder);
-  /// Returns the refusal, if any.
-  std::optional<HttpResponse> check_token(const HttpRequest& request) const;
+  /// Returns the refusal, or else sets `request.holder`.
+  std::optional<HttpResponse> check_token(HttpRequest& request) const;
 
   const AccessToken& token_;
   const std::vector<std::string> allowed_hosts_;

@@ -82,9 +82,11 @@ MqttMessage MqttCommand::execute_command(CommandExecutor& executor,
                                          const AccessToken& token) const {
   Json response{{"id", id_ ? Json(*id_) : Json()}};
   try {
-    if (token_) token.check_candidate(*token_);
+    const TokenHolder holder = token_ ? token.check_candidate(*token_) : TokenHolder{};
     if (!command_) throw ServiceError(error_.code, "{}", error_.message);
-    Json result = executor.execute_command(*command_, source_);
+    StationCommand command = *command_;
+    command.holder = holder;
+    Json result = executor.execute_command(command, source_);
     spdlog::info("{}: {}", topic_, (result.contains("counts") ? result["counts"] : result).dump());
     response["result"] = std::move(result);
   } catch (const std::exception& exception) {

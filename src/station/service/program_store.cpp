@@ -1,8 +1,5 @@
 #include "station/service/program_store.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include "host/file.h"
 
 namespace fieldmesh::station {
@@ -32,16 +29,13 @@ CREATE TABLE IF NOT EXISTS runs (
 CREATE INDEX IF NOT EXISTS unfinished_runs ON runs (id) WHERE NOT is_finished;
 )sql";
 
-/// The operator is often root, and the station is not.
 void create_program_file(const PumpDirectory& directory) {
   const std::filesystem::path path = directory.get_program_path();
   const Result<> created =
       write_file_atomically(path, "", {.mode = kSecretFileMode, .overwrite = false});
   // Another process may have created it first.
   if (!std::filesystem::exists(path)) unwrap_result(created);
-  struct stat status {};
-  if (::geteuid() == 0 && ::stat(directory.get_root().c_str(), &status) == 0)
-    std::ignore = ::lchown(path.c_str(), status.st_uid, status.st_gid);
+  adopt_directory_owner(path);
 }
 
 Database open_program_database(const PumpDirectory& directory) {

@@ -1,5 +1,8 @@
 #include "station/service/pump_directory.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "client/protocol_json.h"
 #include "host/json_document.h"
 #include "host/text.h"
@@ -97,6 +100,12 @@ Database PumpDirectory::open_readings() const {
 SqlitePumpStore PumpDirectory::open_store() const {
   static SystemWallClock clock;
   return {open_database(), clock};
+}
+
+void adopt_directory_owner(const std::filesystem::path& path) {
+  struct stat status {};
+  if (::geteuid() == 0 && ::stat(path.parent_path().c_str(), &status) == 0)
+    std::ignore = ::lchown(path.c_str(), status.st_uid, status.st_gid);
 }
 
 }  // namespace fieldmesh::station

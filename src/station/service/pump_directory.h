@@ -41,4 +41,7 @@ class PumpDirectory {
   Path root_;
 };
 
+/// Gives a file that root has created to the owner of its directory, as whom the station runs.
+void adopt_directory_owner(const std::filesystem::path& path);
+
 }  // namespace fieldmesh::station

@@ -48,12 +48,12 @@ WateringResult classify_outcome(ValveOutcome outcome, ValveAssessment& assessmen
   }
 }
 
+}  // namespace
+
 ValveOutcome get_latest_outcome(const Command& command) {
   const ValveOutcome late_outcome = get_late_outcome(command.valve_outcome);
   return late_outcome == ValveOutcome::kNone ? command.valve_outcome : late_outcome;
 }
-
-}  // namespace
 
 std::string make_batch_prefix(const ProgramRun& run, std::size_t batch_index) {
   return fmt::format("{}{}/", run.get_request_prefix(), batch_index);
