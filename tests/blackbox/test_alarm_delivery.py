@@ -15,7 +15,8 @@ SITE_NAME = "$(touch injected) `id`"
 
 
 def read_retained_alarms(broker):
-    command = ("mosquitto_sub", "-p", str(broker.port), "-t", f"application/{PUMP}/alarms", "-C", "1")
+    command = (
+        "mosquitto_sub", "-p", str(broker.port), "-t", f"application/{PUMP}/alarms", "-C", "1")
     output = subprocess.run(command, capture_output=True, timeout=TIMEOUT_S, check=True).stdout
     return {alarm["code"]: alarm["message"] for alarm in json.loads(output)["alarms"]}
 
@@ -39,7 +40,8 @@ def test_overdue_valve_reaches_every_channel(station, broker, run_fieldmesh, run
     run_on_node(PUMP, "valve", "open", RELAY, "--duration=3s", "--wait")
     station.mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
     assert SITE_NAME in wait_until(lambda: read_retained_alarms(broker).get("valve_overdue"))
-    assert "exit status is 1" in wait_until(lambda: station.get_alarms().get("alarm_command_failed"))
+    assert "exit status is 1" in wait_until(
+        lambda: station.get_alarms().get("alarm_command_failed"))
     assert "critical valve_overdue: 1 valve(s)" in list_alarms()
     assert "station_down" not in list_alarms()
 

@@ -79,6 +79,10 @@ def test_guide_runs_as_written(shell, tmp_path):
     output = shell.run_block("Open a valve and cut its link")
     assert re.search(r"\nopen, closes in \d+ s\nclosed\n", output)
 
+    output = shell.run_block("Irrigate for a night")
+    assert "step 1, North: 10 valve(s)" in output and "night: complete, 35 watered" in output
+    assert (tmp_path / "night.csv").read_text().count('duration,"program night"') == 35
+
     with closing(Browser()) as browser:
         browser.driver.get(f"http://127.0.0.1:{shell.http_port}/")
         shell.run_block("Revoke a stolen controller")

@@ -10,7 +10,7 @@ const REFRESH_INTERVAL_MS = 10000;
 const MAX_ROW_COUNT = 8;
 
 /** @type {Record<CoverageInterval["state"], {label: string, tone: import("./types").Tone}>} */
-const STATES = {
+export const COVERAGE_STATES = {
   complete: { label: "Complete", tone: "ok" },
   pending: { label: "Awaited", tone: "warning" },
   elsewhere: { label: "On another pump", tone: "neutral" },
@@ -55,8 +55,8 @@ function renderIntervals(intervals) {
   const rows = joined.slice(0, MAX_ROW_COUNT).map((interval, index) => ({ ...interval, index }));
   renderItems("coverage", rows, "index", ([state, description], row) => {
     const isAfterLastReport = row.state === "unverified" && row.from_us && !row.to_us;
-    setText(state, isAfterLastReport ? "Not reported yet" : STATES[row.state].label,
-      STATES[row.state].tone);
+    setText(state, isAfterLastReport ? "Not reported yet" : COVERAGE_STATES[row.state].label,
+      COVERAGE_STATES[row.state].tone);
     setText(description, describeInterval(row));
   });
   const omittedCount = joined.length - rows.length;

@@ -4,8 +4,9 @@ import { getElement } from "../shared/elements.js";
 import { fetchAssignment, fetchLatestReadings, fetchValveCommands } from "./api.js";
 import { CommandFailure } from "./command_failure.js";
 import { addClickListener, addSubmitListener, renderItems, setText, setTextById } from "./dom.js";
-import { formatAge, formatDuration, formatError, formatName, formatPayload, formatTime }
-  from "./format.js";
+import {
+  formatAge, formatDuration, formatError, formatName, formatPayload, formatReading, formatTime,
+} from "./format.js";
 import { describeFailure, sendValveCommand } from "./valve_commands.js";
 import { CANCEL_REASONS, COMMAND_TONES, describeValve, getOutcome } from "./valves.js";
 
@@ -59,8 +60,10 @@ function renderCommands(commands, nowUs) {
 
 /** @param {import("./types").Reading[]} readings */
 function renderReadings(readings) {
-  renderItems("readings", readings, "cursor", ([payload, time], reading) => {
-    const text = formatPayload(reading.payload);
+  renderItems("readings", readings, "cursor", ([payload, time, values], reading) => {
+    const text = reading.values ? `0x${reading.payload}` : formatPayload(reading.payload);
+    setText(values, reading.values ? formatReading(reading) : "",
+      reading.decode_error ? "warning" : "neutral");
     setText(payload, text);
     payload.setAttribute("title", text);
     const arrival = `received ${formatTime(reading.received_us)}`;

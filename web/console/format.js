@@ -71,6 +71,21 @@ export function formatPayload(payload) {
   return /[\p{Cc}\p{Cn}\p{Co}\p{Bidi_Control}\ufffd]/u.test(text) ? `0x${payload}` : text;
 }
 
+/** @param {{value: number, unit: string}} amount */
+export function formatValue({ value, unit }) {
+  return `${value} ${unit}`.trim();
+}
+
+/**
+ * Returns the decoded values, or why there are none, or without a codec the payload.
+ * @param {import("./types").Reading} reading
+ */
+export function formatReading({ payload, values, decode_error }) {
+  if (decode_error) return `Not decoded: ${decode_error}`;
+  if (!values) return formatPayload(payload);
+  return Object.entries(values).map(([name, entry]) => `${name} ${formatValue(entry)}`).join(", ");
+}
+
 /** @param {unknown} error */
 export function formatError(error) {
   return error instanceof Error ? error.message : String(error);

@@ -3,6 +3,7 @@
 import { getElement } from "../shared/elements.js";
 import { fetchControllers, fetchLockout, fetchStatus } from "./api.js";
 import { BlockDialog } from "./block_dialog.js";
+import { ChartDialog } from "./chart_dialog.js";
 import { ControllerList } from "./controller_list.js";
 import { ControllerMap } from "./controller_map.js";
 import { CoveragePanel } from "./coverage_panel.js";
@@ -15,6 +16,7 @@ import { initializeOrderDialog } from "./order_dialog.js";
 import { ProgramDialog } from "./program_dialog.js";
 import { initializeRecoveryDialog, showRecoveryDialog } from "./recovery_dialog.js";
 import { initializeToken } from "./token.js";
+import { ValuesDialog } from "./values_dialog.js";
 import { recordStationTime } from "./valve_commands.js";
 import { loadViewState, saveViewState } from "./view_state.js";
 
@@ -24,9 +26,12 @@ const map = new ControllerMap(selectController);
 const list = new ControllerList(selectController, (matches) => map.highlightControllers(matches));
 const blockDialog = new BlockDialog(pollStation);
 const programDialog = new ProgramDialog();
+const chartDialog = new ChartDialog();
+const valuesDialog = new ValuesDialog((id) => chartDialog.showChart(id));
 const detailPanel = new DetailPanel(() => list.focusSelectedRow());
 const lockoutPanel = new LockoutPanel(selectController);
-const controllerPanels = [map, list, detailPanel, new CoveragePanel(), new DiagnosticsPanel()];
+const controllerPanels =
+  [map, list, detailPanel, chartDialog, new CoveragePanel(), new DiagnosticsPanel()];
 
 let lastUpdateUs = 0;
 let pollTimer = 0;
@@ -63,7 +68,9 @@ function renderTable(table) {
   setTextById("pump-name", name);
   setTextById("pump-summary", `Pump ${pump.id} · ${formatCount(controllers.length, "controller")}` +
     ` · updated ${formatTime(time_us)}`);
-  for (const panel of [...controllerPanels, blockDialog, programDialog]) panel.setTable(table);
+  for (const panel of [...controllerPanels, blockDialog, programDialog, valuesDialog]) {
+    panel.setTable(table);
+  }
   const { selectedId } = loadViewState();
   if (isFirstTable && selectedId) showController(selectedId);
 }

@@ -161,6 +161,10 @@ export interface ValveCommand {
 }
 
 export interface Reading {
+  controller: number;
+  site: string;
+  values?: Record<string, { value: number; unit: string }>;
+  decode_error?: string | null;
   cursor: number;
   received_us: number;
   sent_us: number | null;
@@ -250,4 +254,19 @@ export interface ProgramRun {
   end_local: string;
   counts: Record<string, number>;
   batches: RunBatch[];
+}
+
+export interface SeriesResult {
+  from_us: number;
+  to_us: number;
+  sampled: boolean;
+  series: { name: string; unit: string; points: [number, number][] }[];
+  undecoded_us: number[];
+}
+
+export interface Watering {
+  opened_us: number;
+  closed_us: number;
+  exact: boolean;
+  requested_by: string;
 }

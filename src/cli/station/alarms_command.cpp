@@ -10,7 +10,7 @@ struct AlarmsOptions {
 
 void run_alarms(const AlarmsOptions& options, const PumpDirectory& directory, Output& output) {
   StationContext station(directory,
-                         options.site_list_path.value_or(directory.get_site_list_path()));
+                         options.site_list_path.value_or(find_default_site_list(directory)));
   const AlarmSnapshot snapshot = query_alarms(station);
   const Json result = encode_alarm_snapshot(snapshot);
   std::vector<std::string> lines;
@@ -30,6 +30,7 @@ void run_alarms(const AlarmsOptions& options, const PumpDirectory& directory, Ou
 void add_alarms_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand("alarms", "List the active alarms of a pump");
   add_sites_option(command, bind_station_action(command, run_alarms).site_list_path);
+  accept_socket_variable(command);
 }
 
 }  // namespace fieldmesh::station

@@ -12,6 +12,7 @@ namespace {
 struct ExportOptions {
   std::vector<std::string> directory_paths;
   std::optional<std::string> site_list_path;
+  std::optional<std::string> codec_path;
   QueryParameters parameters;
   bool includes_standby = false;
   bool is_irrigation = false;
@@ -19,12 +20,12 @@ struct ExportOptions {
 
 /// `reader` is a ReadingScan or a ReadingMerge.
 template <typename Reader>
-void write_csv(Reader&& reader, const SiteIndex& sites) {
+void write_csv(Reader&& reader, const SiteIndex& sites, const CodecSet& codecs) {
   const std::uint64_t cursor_count = reader.get_remaining_cursor_count();
   ProgressBar report_progress("Exporting");
-  std::cout << kReadingCsvHeader << std::flush;
+  std::cout << format_csv_header(codecs) << std::flush;
   for (std::vector<StoredMessage> batch; std::cout && !(batch = reader.read_batch()).empty();) {
-    std::cout << format_csv_rows(batch, sites) << std::flush;
+    std::cout << format_csv_rows(batch, sites, codecs) << std::flush;
     if (::isatty(STDOUT_FILENO) == 0)
       report_progress(cursor_count - reader.get_remaining_cursor_count(), cursor_count);
   }
@@ -49,6 +50,18 @@ void write_irrigation_csv(const std::vector<PumpDirectory>& directories, const S
   std::cout << kWateringCsvHeader;
   for (const auto& [time, watering] : waterings) std::cout << format_watering_row(*watering, sites);
   std::cout << std::flush;
+}
+
+std::shared_ptr<const CodecSet> load_codecs(const std::optional<std::string>& option_path,
+                                            const std::vector<PumpDirectory>& directories) {
+  const auto directory = std::ranges::find_if(directories, [](const PumpDirectory& candidate) {
+    return std::filesystem::exists(candidate.get_codec_path());
+  });
+  if (!option_path && directory == directories.end()) return std::make_shared<CodecSet>();
+  const auto [codecs, error] =
+      CodecCache(option_path ? *option_path : directory->get_codec_path().native()).get_snapshot();
+  if (error) throw ServiceError(kBadRequest, "{}", *error);
+  return codecs;
 }
 
 /// Two networks give the same ids to different devices.
@@ -77,6 +90,7 @@ void run_export(const ExportOptions& options, Output& output) {
   const std::shared_ptr<const SiteIndex> sites = load_sites(options.site_list_path, directories);
   if (options.is_irrigation) return write_irrigation_csv(directories, *sites, options.parameters);
 
+  const std::shared_ptr<const CodecSet> codecs = load_codecs(options.codec_path, directories);
   std::vector<Database> databases;
   for (const PumpDirectory& directory : directories) {
     Database& database = databases.emplace_back(directory.open_readings());
@@ -84,8 +98,8 @@ void run_export(const ExportOptions& options, Output& output) {
   }
   ReadingQuery query = parse_reading_query(options.parameters, *sites, databases.front());
   query.includes_standby = is_merge || options.includes_standby;
-  if (!is_merge) return write_csv(ReadingScan(databases.front(), *sites, query), *sites);
-  write_csv(ReadingMerge(databases, *sites, query, ProgressBar("Merging")), *sites);
+  if (!is_merge) return write_csv(ReadingScan(databases.front(), *sites, query), *sites, *codecs);
+  write_csv(ReadingMerge(databases, *sites, query, ProgressBar("Merging")), *sites, *codecs);
 }
 
 }  // namespace
@@ -105,6 +119,11 @@ void add_export_command(CLI::App& parent) {
   command.add_flag(
       "--standby", options->includes_standby,
       "Also the readings that this pump has taken as a standby; a merge always has them");
+  command
+      .add_option("--codecs", options->codec_path,
+                  "Decodes the payloads (default: DIR/codecs.json)")
+      ->type_name("FILE")
+      ->check(CLI::ExistingFile.description(""));
   const auto add_parameter =
       std::bind_front(add_query_option, std::ref(command), std::ref(options->parameters));
   add_parameter("site", "SITE", "Only this site: its name, or the id of any of its devices");

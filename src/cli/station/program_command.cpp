@@ -173,6 +173,7 @@ void add_program_command(CLI::App& parent) {
   const auto add_command = [&group](const std::string& name, const char* description, auto action) {
     CLI::App& command = *group.add_subcommand(name, description);
     ProgramOptions& options = bind_station_action(command, action);
+    accept_socket_variable(command);
     add_sites_option(command, options.site_list_path);
     if (name != "list")
       command.add_option("name", options.name, "The program's name")

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <iostream>
 
+#include "cli/node_connection.h"
 #include "station/service/node_files_copy.h"
 
 namespace fieldmesh::station {
@@ -28,7 +29,9 @@ std::function<bool()> catch_stop_signals() {
 }
 
 PumpDirectory find_pump_directory(const std::string& path) {
-  PumpDirectory directory(path);
+  PumpDirectory directory(std::filesystem::is_socket(path)
+                              ? std::filesystem::absolute(path).parent_path().native()
+                              : path);
   if (std::filesystem::exists(directory.get_database_path())) return directory;
   throw ServiceError(kBadRequest,
                      "{} does not exist; check that {} is a pump's data directory, and start the "
@@ -44,6 +47,17 @@ void set_station_action(CLI::App& command, StationAction action) {
   set_throwing_action(command, [path_option, action = std::move(action)](Output& output) {
     action(find_pump_directory(path_option->as<std::string>()), output);
   });
+}
+
+void accept_socket_variable(CLI::App& command) {
+  command.get_option("--data-directory")->envname("FIELDMESH_SOCKET");
+}
+
+std::filesystem::path find_default_site_list(const PumpDirectory& directory) {
+  const std::filesystem::path path = find_site_list_for_export(directory);
+  return std::filesystem::exists(path)
+             ? path
+             : NodeConnection({directory.get_root()}).get_site_list_path();
 }
 
 void add_query_option(CLI::App& command, QueryParameters& parameters, const std::string& name,
@@ -63,7 +77,7 @@ std::shared_ptr<const SiteIndex> load_sites(const std::optional<std::string>& op
     const auto written_at = std::filesystem::last_write_time(path, error);
     return std::tuple(!error, path == candidate.get_site_list_path(), written_at);
   });
-  const std::string path = option_path.value_or(find_site_list_for_export(directory));
+  const std::string path = option_path.value_or(find_default_site_list(directory));
   const auto [sites, error] = SiteListCache(path, directory).get_snapshot();
   if (error && (option_path || std::filesystem::exists(path)))
     throw ServiceError(kBadRequest, "{}", *error);

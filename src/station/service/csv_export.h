@@ -1,21 +1,21 @@
 #pragma once
 
+#include "station/service/codec_set.h"
 #include "station/service/reading_scan.h"
 
 namespace fieldmesh::station {
 
-/// Excel needs the byte order mark to recognize UTF-8.
-inline constexpr const char* kReadingCsvHeader =
-    "\uFEFFcursor,received_at,site,controller,message_id,payload,text,unordered,sent_at\r\n";
-
-std::string format_csv_rows(const std::vector<StoredMessage>& readings, const SiteIndex& sites);
+std::string format_csv_header(const CodecSet& codecs);
+std::string format_csv_rows(const std::vector<StoredMessage>& readings, const SiteIndex& sites,
+                            const CodecSet& codecs);
 
 /// Converts the readings of a ReadingScan to CSV.
 class CsvExport {
  public:
   /// `parameters` and `boots` are as for parse_reading_query(), but `limit` is ignored.
   CsvExport(Database database, std::shared_ptr<const SiteIndex> sites,
-            const QueryParameters& parameters, const client::BootHistory& boots = {});
+            std::shared_ptr<const CodecSet> codecs, const QueryParameters& parameters,
+            const client::BootHistory& boots = {});
   CsvExport(const CsvExport&) = delete;
   CsvExport& operator=(const CsvExport&) = delete;
 
@@ -26,6 +26,7 @@ class CsvExport {
  private:
   Database database_;
   std::shared_ptr<const SiteIndex> sites_;
+  std::shared_ptr<const CodecSet> codecs_;
   ReadingScan scan_;
   bool is_header_due_ = true;
 };

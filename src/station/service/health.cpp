@@ -138,6 +138,7 @@ Health collect_health(StationContext& station) {
                 .sites = station.sites.get_snapshot(),
                 .bridge = station.bridge_status.get_value(),
                 .retention_error = station.retention_error.get_value(),
+                .codec_error = station.codecs.get_snapshot().error,
                 .programs = station.program_alarms.get_value(),
                 .backup = station.backup_status.get_value(),
                 .alarm_command_error = station.alarm_command_error.get_value()};
@@ -199,6 +200,7 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
       {"disk_low", "warning", check_available_space(health), has_database},
       {"database_reader_stalled", "warning", check_write_ahead_log(health), has_database},
       {"site_list_unusable", "warning", check_site_list(health)},
+      {"codecs_unusable", "warning", health.codec_error},
       {"controllers_unlisted", "warning",
        has_table ? check_unlisted_controllers(health.unlisted_ids, controllers, health.time, sites)
                  : Message(),

@@ -29,6 +29,7 @@ struct Health {
   std::optional<BridgeStatus> bridge;
   std::optional<std::string> retention_error;
   std::optional<std::string> clock_fault;
+  std::optional<std::string> codec_error;
   ProgramAlarms programs;
   BackupStatus backup;
   std::optional<std::string> alarm_command_error;

@@ -13,6 +13,8 @@
 #include "station/service/metrics.h"
 #include "station/service/program_requests.h"
 #include "station/service/receive_time.h"
+#include "station/service/value_query.h"
+#include "station/system_wall_clock.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -154,14 +156,30 @@ HttpResponse serve_readings(StationContext& station, const HttpRequest& request)
   query.filter.max_count = page_size + 1;
   const auto readings = query_readings(database, *sites, query);
   check_resume_cursor(database, query);
+  const auto codecs = station.codecs.get_snapshot().codecs;
   Json page = Json::array();
   for (const StoredMessage& reading : readings) {
-    if (page.size() < page_size) page.push_back(encode_reading(reading, *sites));
+    if (page.size() == page_size) break;
+    page.push_back(encode_reading(reading, *sites));
+    codecs->add_values(reading.message, *sites, page.back());
   }
   return make_json_response(
       {{"readings", std::move(page)},
        {"has_more", readings.size() > page_size},
        {"boot", client::format_boot_id(boots.empty() ? client::BootId{} : boots.back().id)}});
+}
+
+HttpResponse serve_latest_readings(StationContext& station, const HttpRequest& /*request*/) {
+  return make_json_response(query_latest_readings(station.directory.open_database(),
+                                                  *station.sites.get_snapshot().index,
+                                                  *station.codecs.get_snapshot().codecs));
+}
+
+HttpResponse serve_series(StationContext& station, const HttpRequest& request) {
+  check_parameters(request, {"site", "from", "to"});
+  return make_json_response(
+      query_series(station.directory.open_database(), *station.sites.get_snapshot().index,
+                   *station.codecs.get_snapshot().codecs, request.parameters, get_system_time()));
 }
 
 HttpResponse serve_coverage(StationContext& station, const HttpRequest& request) {
@@ -239,9 +257,9 @@ HttpResponse serve_csv(const ConcurrencyLimit& limit, StationContext& station,
   if (request.parameters.contains("limit"))
     throw ServiceError(kBadRequest, "an export takes no limit");
   const auto sites = station.sites.get_snapshot().index;
-  const auto csv =
-      std::make_shared<CsvExport>(station.directory.open_database(), sites, request.parameters,
-                                  station.directory.read_boots().value_or(client::BootHistory{}));
+  const auto csv = std::make_shared<CsvExport>(
+      station.directory.open_database(), sites, station.codecs.get_snapshot().codecs,
+      request.parameters, station.directory.read_boots().value_or(client::BootHistory{}));
   return {.headers = {{"Content-Type", "text/csv; charset=utf-8"},
                       {"Content-Disposition", "attachment; filename=readings.csv"}},
           .read_chunk = [csv, permit = limit.acquire_permit()] { return csv->read_chunk(); }};
@@ -359,6 +377,8 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
   add_query("/api/v1/readings", HttpLane::kDatabase, serve_readings);
   add_query("/api/v1/readings.csv", HttpLane::kDatabase,
             std::bind_front(serve_csv, ConcurrencyLimit(kMaxExportCount)), /*is_shareable=*/false);
+  add_query("/api/v1/latest", HttpLane::kDatabase, serve_without_parameters<serve_latest_readings>);
+  add_query("/api/v1/series", HttpLane::kDatabase, serve_series);
   add_query("/api/v1/coverage", HttpLane::kDatabase, serve_coverage);
   add_query("/api/v1/recovery", HttpLane::kNode, serve_without_parameters<serve_recovery>);
   add_query("/api/v1/gaps", HttpLane::kDatabase, serve_without_parameters<serve_gaps>);

@@ -282,6 +282,7 @@ void MqttSession::append_events(const Database& database, std::vector<StoredMess
     });
   }
   const auto sites = station_.sites.get_snapshot().index;
+  const auto codecs = batch.empty() ? nullptr : station_.codecs.get_snapshot().codecs;
   auto change = changes.begin();
   const auto append_changes_before = [&](InboxCursor cursor) {
     for (; change != changes.end() && change->after_cursor < cursor; ++change) {
@@ -297,8 +298,8 @@ void MqttSession::append_events(const Database& database, std::vector<StoredMess
   for (StoredMessage& stored : batch) {
     append_changes_before(stored.message.cursor);
     bound_send_time(database, *sites, stored);
-    events_.push_back(
-        {stored.message.cursor, loaded_change_serial_, encode_event(database, stored, *sites)});
+    events_.push_back({stored.message.cursor, loaded_change_serial_,
+                       encode_event(database, stored, *sites, *codecs)});
     loaded_cursor_ = stored.message.cursor;
   }
   append_changes_before(InboxCursor{UINT64_MAX});
@@ -306,13 +307,16 @@ void MqttSession::append_events(const Database& database, std::vector<StoredMess
 
 std::optional<MqttMessage> MqttSession::encode_event(const Database& database,
                                                      const StoredMessage& stored,
-                                                     const SiteIndex& sites) const {
+                                                     const SiteIndex& sites,
+                                                     const CodecSet& codecs) const {
   const InboxMessage& message = stored.message;
   const std::string device = fmt::to_string(message.source);
   if (message.kind != MessageKind::kValve) {
     const char* event = message.kind == MessageKind::kUnordered ? "unordered" : "up";
     if (message.kind == MessageKind::kStandby) event = "standby";
-    return make_event(device, event, encode_reading(stored, sites));
+    Json reading = encode_reading(stored, sites);
+    codecs.add_values(message, sites, reading);
+    return make_event(device, event, reading);
   }
   const auto report = parse_valve_report(message.payload);
   if (!report) return std::nullopt;

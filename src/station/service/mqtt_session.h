@@ -57,7 +57,7 @@ class MqttSession {
   void load_events();
   void append_events(const Database& database, std::vector<StoredMessage>& batch, InboxCursor last);
   std::optional<MqttMessage> encode_event(const Database& database, const StoredMessage& stored,
-                                          const SiteIndex& sites) const;
+                                          const SiteIndex& sites, const CodecSet& codecs) const;
   void publish_queued_messages();
   bool can_publish_event() const;
   void publish_next_event();

@@ -2,6 +2,7 @@
 
 #include "station/service/alarm_snapshot.h"
 #include "station/service/clock_monitor.h"
+#include "station/service/codec_set.h"
 #include "station/service/command_dispatcher.h"
 
 namespace fieldmesh::station {
@@ -58,6 +59,7 @@ struct StationContext {
 
   const PumpDirectory directory;
   SiteListCache sites;
+  CodecCache codecs{directory.get_codec_path()};
   CommandExecutor commands{directory, sites};
   CommandDispatcher http_commands{commands};
   ClockMonitor clock;
