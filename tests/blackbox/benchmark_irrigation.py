@@ -56,6 +56,13 @@ def farm_logs(bin_directory, run_fieldmesh, tmp_path):
         yield ValveLogs(LocalMesh(bin_directory, tmp_path, directory, resources))
 
 
+def find_busiest_relay(station):
+    table = station.get_json("controllers")
+    reports = [row[table["columns"].index("diagnostics")] for row in table["rows"]]
+    next_hops = [report["next_hop"] for report in reports if report and report["next_hop"]]
+    return statistics.mode(node_id for node_id in next_hops if node_id not in PUMP_IDS)
+
+
 def test_program_keeps_its_invariants_under_kills(farm_logs):
     logs, stations = farm_logs, {}
     logs.start_nodes(*PUMP_IDS, max_open=MAX_OPEN_COUNT)
@@ -78,8 +85,7 @@ def test_program_keeps_its_invariants_under_kills(farm_logs):
         logs.start_nodes(node_id, **options)
 
     restart_node(100, offset_s=12, outage_s=3)
-    relay_id = logs.mesh.connect_client(2).call_method("ping", controller=239)["neighbors"][0]["id"]
-    restart_node(relay_id, offset_s=STEP_S - 1, outage_s=20)
+    restart_node(find_busiest_relay(stations[2]), offset_s=STEP_S - 1, outage_s=20)
     restart_node(3, offset_s=2 * STEP_S + 0.7, outage_s=5, max_open=MAX_OPEN_COUNT)
 
     for pump_id, station in stations.items():

@@ -1,0 +1,56 @@
+# Irrigation programs
+
+**Problem.** Tried as a new user would, the product could not run a night. Five block commands opened 121 valves at once, and a
+delayed block ran 23 s into the next. [docs/programs.md](../docs/programs.md) has the result and its four invariants.
+
+The options below were weighed by reasoning; only the chosen ones were built.
+
+## Where the limit lives
+
+The station was the obvious place, and the wrong one: `fieldmesh valve` talks to the node directly, so only the node sees every open. The limit is a set of
+counted valves beside the socket methods, outside the core and `src/pump`. It is an option of `fieldmeshd`, not a stored setting, because it is a
+property of the pipes that must survive a lost disk.
+
+Counting every `unknown` valve as open would let 24 dead controllers stop a farm for good, and stop it after each start of the pump. So a valve counts only from an accepted
+open, until a confirmation or until expiry plus duration. That deadline is on the monotonic clock, so that a step of the wall clock releases nothing.
+
+## An absolute end on a relative interface
+
+An open has a duration and an expiry. Shortening the duration at each transmission would be exact, but changes the pump's valve sender and the stored command.
+Instead, expiry plus duration fit in the batch. A prompt valve loses its expiry: 12 s of a 40-minute step, or 0.5%. A retry has an expiry of up to 60 s, for slow paths.
+
+`expires_us` looked right, but the node ignores steps back of its clock for it, and would refuse every open until its restart. The scheduler sends `expiry_s`
+with `waited_ms`, which also covers a station that is paused between its decision and its request.
+
+## No state for attempts
+
+Recording each attempt in `programs.db` leaves a window between two databases. Each open instead has the request id `program/NAME/START/BATCH/CONTROLLER/ATTEMPT`, and the
+decision is a pure function of the pump's command history (`assess_valve`). The controller remembers request ids too. The same history shows an operator's close, and the
+version token, read before the history, covers a close that arrives in between. The node commits in groups, so a call between the two forces the commit.
+
+A close since the start of a run excludes the valve from all its later steps. After `close --all` for a burst pipe, the next step must not open.
+
+## A block that exceeds the limit
+
+Sharing the step's 40 minutes among the batches keeps the timetable but halves the water, silently. Each batch gets the whole time instead, and the preview shows the longer run.
+
+## Time zones
+
+ICU was already linked, but Debian's build has the rules of 2022 compiled in, and GCC 12 has no `std::chrono::tzdb`. CCTZ reads the host's `tzdata`, and defines skipped and repeated times.
+
+## Who asked
+
+A table of requesters in the station would need a second commit for each command, and a kill between the two would credit the wrong person. The holder's name is instead a suffix of
+the request id, which the pump stores with the command and keeps in backups.
+
+## Backups that rotate
+
+The first rotation protected a backup if its successor recorded a disk loss. A pump whose whole directory is gone learns of the loss only from a controller, and
+the successor itself rotates out, so the only copy of a season would have been deleted within a day. The station now checks that the live inbox has the previous backup's
+last message, and otherwise renames that backup out of the rotation.
+
+## Charts
+
+Readings of 3,333 controllers interleave, so a week of one controller is 20,160 rows on as many pages. A table of decoded aggregates would be exact, but must be rebuilt whenever a
+codec changes. The series instead walks the index by source, which holds the cursors, and loads 1,000 evenly spaced rows. It can miss a spike, and says `sampled`.
+[docs/codecs.md](../docs/codecs.md#speed) has the times.
