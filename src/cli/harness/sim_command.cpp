@@ -43,17 +43,23 @@ Result<> run_with_pcap(harness::Simulation& simulation, const harness::ScenarioR
   return {};
 }
 
+/// Frees the nodes before the checks allocate their tables.
+Result<harness::Measurements> run_simulation(harness::ScenarioRun& run, const SimOptions& options) {
+  harness::Simulation simulation(run, options.simulation);
+  if (options.records_pcap) {
+    FIELDMESH_TRY(run_with_pcap(simulation, run, options.run.output_directory / "air.pcap"));
+  } else {
+    run_with_progress(simulation, run.get_scenario());
+  }
+  return simulation.collect_measurements();
+}
+
 Result<> run_sim(const SimOptions& options, Output& output) {
   // Consecutive events belong to unrelated nodes, so with small pages each one misses the TLB.
   mi_option_enable(mi_option_large_os_pages);
   FIELDMESH_TRY_ASSIGN(const auto run, prepare_run(options.run));
-  harness::Simulation simulation(*run, options.simulation);
-  if (options.records_pcap) {
-    FIELDMESH_TRY(run_with_pcap(simulation, *run, options.run.output_directory / "air.pcap"));
-  } else {
-    run_with_progress(simulation, run->get_scenario());
-  }
-  return conclude_run(*run, simulation.collect_measurements(), options.run, output);
+  FIELDMESH_TRY_ASSIGN(const harness::Measurements measurements, run_simulation(*run, options));
+  return conclude_run(*run, measurements, options.run, output);
 }
 
 }  // namespace

@@ -97,8 +97,8 @@ void Adversary::steal_nodes(const Step& step) {
         bind_key(knowledge_->crypto, Epoch{0}, digest, identity.initial_epoch_key), digest,
         identity.get_id());
   }
-  for (const ByteVector& bytes : knowledge_->recording.get_key_frames()) {
-    const Frame frame = parse_frame(bytes).value();
+  for (const Recording::KeyFrame& recorded : knowledge_->recording.get_key_frames()) {
+    const Frame frame = parse_frame(recorded.get_bytes()).value();
     if (is_broadcast(frame.header.type) || new_ids.contains(frame.header.source) ||
         new_ids.contains(frame.header.destination)) {
       secrets.analyze_frame(frame);

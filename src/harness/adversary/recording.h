@@ -35,13 +35,23 @@ class Recording {
   using Samples = std::map<std::pair<FrameType, KeyId>, FrameSample>;
   using SamplesByType = std::map<FrameType, FrameSample>;
 
+  /// A node sends over a hundred in a cold start.
+  struct KeyFrame {
+    ByteView get_bytes() const { return {data, size}; }
+
+    const std::uint8_t* data;
+    std::uint32_t size;
+    /// Of its sender's previous one.
+    std::uint32_t previous_index;
+  };
+
   Recording(NodeIndex node_count, radio::Random random) : random_(random), senders_(node_count) {}
 
   /// Ignores the retransmission of a key frame, and then returns false.
   bool add_frame(NodeIndex sender, const Frame& frame);
 
   /// Handshakes and wraps, oldest first.
-  const std::deque<ByteVector>& get_key_frames() const { return key_frames_; }
+  const std::deque<KeyFrame>& get_key_frames() const { return key_frames_; }
   /// Newest first.
   std::vector<ByteView> list_key_frames(NodeIndex sender) const;
   const Samples& get_samples() const { return samples_; }
@@ -62,9 +72,9 @@ class Recording {
 
   radio::Random random_;
   std::vector<Sender> senders_;
-  std::deque<ByteVector> key_frames_;
-  /// For each key frame, the index of its sender's previous one.
-  std::vector<std::uint32_t> previous_indices_;
+  std::deque<KeyFrame> key_frames_;
+  /// The bytes of the key frames. No block is reallocated.
+  std::vector<ByteVector> blocks_;
   Samples samples_;
   std::mutex watch_mutex_;
   std::unordered_map<NodeId, SamplesByType> watched_sources_;

@@ -28,29 +28,28 @@ bool verify_beacon_with_stolen_key(Knowledge& knowledge, const Frame& frame) {
 }
 
 /// Returns every recorded frame that carries a wrap, and the samples of the other protected frames.
-std::deque<Frame> list_protected_frames(const Recording& recording) {
-  std::deque<Frame> frames;
-  for (const ByteVector& bytes : recording.get_key_frames()) {
-    const Frame frame = parse_frame(bytes).value();
-    if (frame.header.type == FrameType::kStatus) frames.push_back(frame);
+std::deque<ByteView> list_protected_frames(const Recording& recording) {
+  std::deque<ByteView> frames;
+  for (const Recording::KeyFrame& recorded : recording.get_key_frames()) {
+    const Frame frame = parse_frame(recorded.get_bytes()).value();
+    if (frame.header.type == FrameType::kStatus) frames.push_back(frame.bytes);
   }
   for (const auto& [type_and_key_id, sample] : recording.get_samples()) {
     if (is_handshake(type_and_key_id.first) || carries_wraps(type_and_key_id.first)) continue;
-    for (const FrameBuffer& bytes : sample.get_frames())
-      frames.push_back(parse_frame(bytes).value());
+    for (const FrameBuffer& bytes : sample.get_frames()) frames.emplace_back(bytes);
   }
   return frames;
 }
 
 /// Opens the frames that stolen nodes were entitled to, and removes them from `frames`.
 nlohmann::ordered_json run_control(Knowledge& knowledge, const Field& field,
-                                   std::deque<Frame>& frames, ScenarioTime time,
+                                   std::deque<ByteView>& frames, ScenarioTime time,
                                    ViolationList& log) {
   std::map<std::string, ControlCounts> counts{{"beacon", {}}, {"unicast", {}}, {"wrap", {}}};
   StolenSecrets& secrets = knowledge.secrets;
   // Offers come first: one may open only now that its state is known, and yield another key.
-  for (const ByteVector& bytes : knowledge.recording.get_key_frames()) {
-    const Frame frame = parse_frame(bytes).value();
+  for (const Recording::KeyFrame& recorded : knowledge.recording.get_key_frames()) {
+    const Frame frame = parse_frame(recorded.get_bytes()).value();
     // A thief's own offer may be for a state that it has invented.
     if (frame.header.type != FrameType::kKeyOffer || secrets.has_stolen_end(frame.header)) continue;
     for (const auto& [receiver, is_opened] : secrets.open_key_offer(frame)) {
@@ -63,7 +62,8 @@ nlohmann::ordered_json run_control(Knowledge& knowledge, const Field& field,
       }
     }
   }
-  std::erase_if(frames, [&](const Frame& frame) {
+  std::erase_if(frames, [&](ByteView bytes) {
+    const Frame frame = parse_frame(bytes).value();
     const FrameHeader& header = frame.header;
     const bool has_epoch_key = !secrets.find_epoch_keys(header.key_id).empty();
     if (header.type == FrameType::kBeacon && has_epoch_key) {
@@ -123,14 +123,15 @@ bool try_key(Crypto& crypto, const SymmetricKey& key, const Frame& frame) {
 }
 
 /// Tries the stolen secrets on `frames`, none of which they may open.
-nlohmann::ordered_json run_trials(Knowledge& knowledge, const std::deque<Frame>& frames,
+nlohmann::ordered_json run_trials(Knowledge& knowledge, const std::deque<ByteView>& frames,
                                   ScenarioTime time, ViolationList& log) {
   const std::vector<SymmetricKey> keys = list_candidate_keys(knowledge);
   const std::size_t keys_per_frame =
       std::min(keys.size(), kMaxTrialCount / (frames.size() + 1) + 1);
   std::size_t trial_count = 0;
   std::size_t opened_count = 0;
-  for (const Frame& frame : frames) {
+  for (const ByteView bytes : frames) {
+    const Frame frame = parse_frame(bytes).value();
     for (std::size_t count = 0; count < keys_per_frame; ++count) {
       if (!try_key(knowledge.crypto, keys[trial_count++ % keys.size()], frame)) continue;
       ++opened_count;
@@ -184,7 +185,7 @@ std::size_t check_adopted_keys(const StolenSecrets& secrets, ScenarioRun& run, V
 
 nlohmann::ordered_json check_secrecy(Knowledge& knowledge, ScenarioRun& run, ScenarioTime end_time,
                                      ViolationList& log) {
-  std::deque<Frame> frames = list_protected_frames(knowledge.recording);
+  std::deque<ByteView> frames = list_protected_frames(knowledge.recording);
   nlohmann::ordered_json report;
   report["stolen_node_count"] = knowledge.secrets.get_identities().size();
   report["control"] = run_control(knowledge, run.get_field(), frames, end_time, log);
