@@ -56,6 +56,19 @@ TEST(AttackEffectTest, FramesReachTheDefenseThatTheyTarget) {
             10U);
 }
 
+TEST(AttackEffectTest, ThiefThatRenumbersFramesRelaysEachPacketOnce) {
+  // The forged acknowledgements make the thief and its neighbours ask for confirmations.
+  SimulatedMesh mesh(R"(
+    duration_s = 60
+    traffic = { reading_interval_s = 2 }
+    field.nodes = [[1, "pump", 0, 0], [2, "controller", 150, 0], [3, "controller", 300, 0],
+                   [4, "controller", 450, 0], [5, "controller", 600, 0]]
+    event = [{ at_s = 0, action = "steal", nodes = [3], attacks = ["request_key", "forge_ack"] }])");
+  mesh.simulation.run_until(60s);
+  const DropCounts counts = mesh.simulation.collect_measurements().drop_counts;
+  EXPECT_LT(counts[to_underlying(DropReason::kDuplicate)], 100U);
+}
+
 TEST(AttackEffectTest, TrafficRecoversFromForgedSearchesAfterTheRevocation) {
   Scenario scenario =
       take_value_or_throw(parse_scenario(build_theft_scenario(Attack::kImpersonate)));

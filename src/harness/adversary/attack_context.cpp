@@ -1,5 +1,6 @@
 #include "harness/adversary/attack_context.h"
 
+#include "core/link/confirmer.h"
 #include "core/routing/route_check.h"
 
 namespace fieldmesh::harness {
@@ -114,8 +115,23 @@ void AttackContext::reseal_frame(FrameBuffer& bytes) {
   if (!frame || !knowledge.has_attacks) return;
   const auto opened = knowledge.secrets.open_frame(*frame);
   if (!opened || opened->session.send_counter == 0) return;
+  firmware_counters_[frame->header.destination] = Reader(frame->body).read_u32();
   bytes = seal_link_frame(knowledge.crypto, opened->key, frame->header,
                           opened->session.send_counter++, opened->payload);
+}
+
+std::optional<FrameBuffer> AttackContext::translate_confirmation(const Frame& frame) {
+  const auto counter = firmware_counters_.find(frame.header.source);
+  if (frame.header.type != FrameType::kConfirmation || counter == firmware_counters_.end())
+    return std::nullopt;
+  const auto opened = knowledge.secrets.open_frame(frame);
+  auto confirmation = opened ? parse_confirmation(opened->payload) : std::nullopt;
+  if (!opened || !confirmation || confirmation->window.highest < kFirstForgedCounter)
+    return std::nullopt;
+  confirmation->window.highest = counter->second;
+  confirmation->window.accepted.fill(UINT8_MAX);
+  return seal_link_frame(knowledge.crypto, opened->key, frame.header, Reader(frame.body).read_u32(),
+                         encode_confirmation(*confirmation));
 }
 
 }  // namespace fieldmesh::harness

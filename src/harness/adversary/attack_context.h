@@ -70,6 +70,10 @@ class AttackContext {
   /// within the receiver's replay window.
   void reseal_frame(FrameBuffer& bytes);
 
+  /// Returns a received confirmation in the firmware's own numbers, which lists every renumbered
+  /// frame. The firmware would otherwise repeat those without end, and so jam the channel.
+  std::optional<FrameBuffer> translate_confirmation(const Frame& frame);
+
   Knowledge& knowledge;
   const Field& field;
   const NodeId own_id;
@@ -98,6 +102,8 @@ class AttackContext {
   void add_neighbor(NodeId id);
   void find_overheard_order(ByteView bytes);
 
+  /// By neighbour, the firmware's counter of the last renumbered frame.
+  std::map<NodeId, std::uint32_t> firmware_counters_;
   std::vector<NodeId> neighbors_;  // The most recently heard last.
 };
 

@@ -48,6 +48,8 @@ Thief::~Thief() = default;
 void Thief::handle_frame(Node& firmware, const ReceivedFrame& frame) {
   if (const auto parsed = parse_frame(frame.bytes)) {
     context_->observe_frame(*parsed);
+    if (const auto translated = context_->translate_confirmation(*parsed))
+      return firmware.handle_frame({*translated, frame.snr_db, frame.received_at});
     for (const Attack attack : attacks_) {
       if (const auto censored = censor_frame(*context_, attack, *parsed)) {
         ++adversary_.attempt_counts_[to_underlying(attack)];
