@@ -65,7 +65,7 @@ TEST(AttackEffectTest, ThiefThatRenumbersFramesRelaysEachPacketOnce) {
                    [4, "controller", 450, 0], [5, "controller", 600, 0]]
     event = [{ at_s = 0, action = "steal", nodes = [3], attacks = ["request_key", "forge_ack"] }])");
   mesh.simulation.run_until(60s);
-  const DropCounts counts = mesh.simulation.collect_measurements().drop_counts;
+  const auto counts = mesh.simulation.collect_measurements().drop_counts;
   EXPECT_LT(counts[to_underlying(DropReason::kDuplicate)], 100U);
 }
 

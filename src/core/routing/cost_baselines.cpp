@@ -12,15 +12,15 @@ constexpr std::uint32_t kPlausibleSequenceJump = 256;
 
 }  // namespace
 
-Cost CostBaselines::get_baseline(NodeId pump_id) const {
-  const auto* entry = std::ranges::find(entries_, pump_id, &Entry::pump_id);
-  return entry != entries_.end() ? entry->baseline : 0;
+Cost CostBaselines::get_baseline(const Route& route) const {
+  const Entry& entry = entries_[routes_.get_index(route)];
+  return entry.pump_id == route.pump_id ? entry.baseline : 0;
 }
 
-bool CostBaselines::is_implausible(NodeId pump_id, RouteSequence sequence) const {
-  const auto* entry = std::ranges::find(entries_, pump_id, &Entry::pump_id);
-  if (entry == entries_.end() || entry->baseline == 0) return false;
-  const RouteSequence base = std::max(entry->sequence, get_first_sequence(get_epoch(sequence)));
+bool CostBaselines::is_implausible(const Route& route, RouteSequence sequence) const {
+  if (get_baseline(route) == 0) return false;
+  const RouteSequence base = std::max(entries_[routes_.get_index(route)].sequence,
+                                      get_first_sequence(get_epoch(sequence)));
   return to_underlying(sequence) > to_underlying(base) + kPlausibleSequenceJump;
 }
 

@@ -9,10 +9,10 @@ class CostBaselines {
  public:
   explicit CostBaselines(const RouteTable& routes) : routes_(routes) {}
 
-  /// Returns 0 unless the route to `pump_id` has been stable.
-  Cost get_baseline(NodeId pump_id) const;
+  /// Returns 0 unless `route` has been stable.
+  Cost get_baseline(const Route& route) const;
   /// True if the route has been stable, and its pump cannot have reached `sequence` by itself.
-  bool is_implausible(NodeId pump_id, RouteSequence sequence) const;
+  bool is_implausible(const Route& route, RouteSequence sequence) const;
   /// A route check has confirmed these.
   void confirm_cost(NodeId pump_id, Cost cost);
   void confirm_sequence(NodeId pump_id, RouteSequence sequence);

@@ -102,12 +102,16 @@ void RouteChecker::inspect_departure(Packet& packet, const Neighbor& next_hop) {
   };
   if (std::ranges::count_if(suspicions_.get_entries(), is_unconfirmed) >= kMaxUnconfirmedCount)
     return;
+  // A relay may pass every probe and drop every message.
+  const bool is_sample =
+      !get_route_check_type(packet.body) && packet.body.size() > kSegmentOverheadBytes;
   Suspicion* entry = suspicions_.start_first_check(
-      next_hop.id, {route->pump_id, routes_.get_advertised_distance(*route, next_hop.index),
-                    static_cast<Cost>(cost - routes_.get_link_cost(next_hop.index))});
+      is_sample, next_hop.id,
+      {route->pump_id, routes_.get_advertised_distance(*route, next_hop.index),
+       static_cast<Cost>(cost - routes_.get_link_cost(next_hop.index))});
   if (entry == nullptr) return;
   check_budget_.consume_token(now);
-  if (get_route_check_type(packet.body) || packet.body.size() <= kSegmentOverheadBytes) return;
+  if (!is_sample) return;
   // No honest relay may drop the sample.
   if (packet.is_discardable()) packet.kind = PacketKind::kUpward;
   entry->sample = compute_packet_digest(environment_.crypto, packet);
@@ -318,7 +322,13 @@ void RouteChecker::handle_first_reply(Suspicion& entry, const RouteCheckReply& r
   entry.refusal_count = 0;
   if (reply.status == SampleStatus::kMissing && !entry.is_sample_overdue)
     return schedule_check(entry, Check::kFirst, entry.sampled_at + get_check_timeout(entry) - now);
-  if (reply.status == SampleStatus::kMissing) {
+  // Each hop costs a transmission at least, but a packet may take a longer path than the route.
+  const int claimed_hop_count = entry.advert.cost / kUnitCost + 1;
+  const bool is_advert_false =
+      entry.is_advert_withheld && (entry.advert.distance.get_sequence() > reply.sequence ||
+                                   reply.hop_count > claimed_hop_count * 5 / 4 + 1);
+  if (reply.status == SampleStatus::kMissing || is_advert_false) {
+    if (reply.status != SampleStatus::kMissing) entry.sample = {};
     entry.backoff_count = 0;
     entry.loss_score += kLossWeight;
     if (entry.loss_score >= kLossyScore) return distrust_neighbor(entry, Verdict::kLossy);
@@ -327,13 +337,9 @@ void RouteChecker::handle_first_reply(Suspicion& entry, const RouteCheckReply& r
   if (reply.status == SampleStatus::kUnknown) pause_checks();
   if (entry.sample != PacketDigest{} && entry.loss_score > 0) --entry.loss_score;
   schedule_check(entry, Check::kNone, take_check_interval(entry));
-  // Each hop costs a transmission at least, but a packet may take a longer path than the route.
-  const int claimed_hop_count = entry.advert.cost / kUnitCost + 1;
-  if (entry.is_advert_withheld && entry.advert.distance.get_sequence() <= reply.sequence &&
-      reply.hop_count <= claimed_hop_count * 5 / 4 + 1) {
-    suspicions_.baselines.confirm_cost(entry.get_pump_id(), entry.advert.cost);
-    suspicions_.pending_query = {entry.neighbor_id, entry.get_pump_id()};
-  }
+  if (!entry.is_advert_withheld) return;
+  suspicions_.baselines.confirm_cost(entry.get_pump_id(), entry.advert.cost);
+  suspicions_.pending_query = {entry.neighbor_id, entry.get_pump_id()};
 }
 
 void RouteChecker::handle_comparison_reply(Suspicion& entry, const RouteCheckReply& reply) {
@@ -344,7 +350,7 @@ void RouteChecker::handle_comparison_reply(Suspicion& entry, const RouteCheckRep
   }
   entry.is_other_path_working = true;
   if (entry.verdict == Verdict::kSilent) return schedule_check(entry, Check::kRepeated, {});
-  if (reply.status == SampleStatus::kDelivered) {
+  if (reply.status == SampleStatus::kDelivered && entry.sample != PacketDigest{}) {
     // The last sample was only late, as behind a congested relay.
     --entry.lossy_verdict_count;
     return trust_neighbor(entry);

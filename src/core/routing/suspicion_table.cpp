@@ -48,7 +48,7 @@ RouteAdverts SuspicionTable::filter_adverts(const Neighbor& sender, const RouteA
   const Instant now = environment_.get_time();
   if (unchecked == nullptr || is_checked || now < check_budget_.get_available_time())
     return accepted;
-  if (Suspicion* entry = start_first_check(sender.id, *unchecked)) {
+  if (Suspicion* entry = start_first_check(/*has_sample=*/false, sender.id, *unchecked)) {
     entry->is_advert_withheld = true;
     check_budget_.consume_token(now);
   }
@@ -62,16 +62,16 @@ bool SuspicionTable::is_implausible(const Neighbor& sender, const RouteAdvert& a
   const bool is_needed = !route->is_reachable() || route->next_hop == sender.index;
   if (is_needed && advert.cost > kMaxBlockingCheckCost) return false;
   const int cost = advert.cost + routes_.get_link_cost(sender.index);
-  return cost + kMinCostGain < baselines.get_baseline(advert.pump_id) * 3 / 4 ||
+  return cost + kMinCostGain < baselines.get_baseline(*route) * 3 / 4 ||
          (advert.cost <= kMaxSequenceCheckCost &&
-          baselines.is_implausible(advert.pump_id, advert.distance.get_sequence()));
+          baselines.is_implausible(*route, advert.distance.get_sequence()));
 }
 
 bool SuspicionTable::is_new_candidate(const Neighbor& sender, const RouteAdvert& advert) const {
   const Route* route = routes_.find_route(advert.pump_id);
   if (route == nullptr || advert.cost == kInfiniteCost || sender.id == advert.pump_id) return false;
   const int link_cost = routes_.get_link_cost(sender.index);
-  const Cost baseline = baselines.get_baseline(advert.pump_id);
+  const Cost baseline = baselines.get_baseline(*route);
   const int rank = advert.distance.get_rank();
   if (baseline == 0 || rank + link_cost >= baseline + kUnitCost) return false;
   // A rank is a lower bound of the cost, and only a false one can close a loop.
@@ -94,7 +94,8 @@ void SuspicionTable::query_advert(const Neighbor& sender, NodeId pump_id) {
     pending_query = {sender.id, pump_id};
 }
 
-Suspicion* SuspicionTable::start_first_check(NodeId neighbor_id, const RouteAdvert& advert) {
+Suspicion* SuspicionTable::start_first_check(bool has_sample, NodeId neighbor_id,
+                                             const RouteAdvert& advert) {
   const Instant now = environment_.get_time();
   Suspicion* entry = find_entry(neighbor_id, advert.pump_id);
   if (entry == nullptr) {
@@ -104,10 +105,12 @@ Suspicion* SuspicionTable::start_first_check(NodeId neighbor_id, const RouteAdve
       const bool is_kept = !other.is_idle() || (has_too_many && other.neighbor_id != neighbor_id);
       return is_kept ? kNever : other.expires_at;
     };
+    if (!entries_.full() && !has_too_many) entries_.push_back({});
     entry = std::ranges::min_element(entries_, {}, get_value);
     if (get_value(*entry) == kNever) return nullptr;
     *entry = {.neighbor_id = neighbor_id, .advert = advert};
-  } else if (!entry->is_idle() || now < entry->send_at) {
+  } else if (!entry->is_idle() ||
+             (now < entry->send_at && (!has_sample || entry->sample != PacketDigest{}))) {
     return nullptr;
   } else if (now >= entry->expires_at) {
     *entry = {.neighbor_id = neighbor_id, .advert = advert};

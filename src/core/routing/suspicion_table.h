@@ -85,8 +85,8 @@ class SuspicionTable {
   /// Any insider can forge a beacon, so a cheap advert in one only causes a route request.
   [[nodiscard]] bool accept_beacon_advert(const Neighbor& sender, const RouteAdvert& advert);
   /// Returns null if the neighbour is distrusted, is being checked or was checked too recently, or
-  /// if every entry is in use.
-  Suspicion* start_first_check(NodeId neighbor_id, const RouteAdvert& advert);
+  /// if every entry is in use. A check without a sample does not delay one that has a sample.
+  Suspicion* start_first_check(bool has_sample, NodeId neighbor_id, const RouteAdvert& advert);
 
   std::span<Suspicion> get_entries() { return entries_; }
   std::span<const Suspicion> get_entries() const { return entries_; }
@@ -106,7 +106,8 @@ class SuspicionTable {
 
   Environment& environment_;
   const RouteTable& routes_;
-  std::array<Suspicion, kCapacity> entries_{};
+  /// Grows on demand, so that a quiet node has nothing to scan.
+  StaticVector<Suspicion, kCapacity> entries_;
   RateLimiter<kRouteCheckRate> check_budget_;
   RateLimiter<kAdvertQueryRate> query_budget_;
 };
