@@ -80,9 +80,16 @@ Packet Forwarder::create_packet(PacketKind kind, NodeId destination, ByteView bo
 }
 
 void Forwarder::report_timeout(NodeId peer, unsigned timeout_count) {
-  // Congestion here explains the timeout.
-  if (!queue_.is_congested() && !links_.scheduler.is_saturated())
-    retry_marker_.record_timeout(peer, timeout_count);
+  // Congestion here explains the timeout, and a long route explains the first few.
+  const Cost rank = next_hops_.get_own_rank(peer);
+  const auto early_count =
+      rank == kInfiniteCost
+          ? 0
+          : rank / kUnitCost *
+                (kLossDelayPerHop + kRoundTripHopTimes * environment_.get_hop_time()) /
+                (2 * kMaxRetransmitTimeout);
+  if (!queue_.is_congested() && !links_.scheduler.is_saturated() && timeout_count > early_count)
+    retry_marker_.record_timeout(peer, timeout_count - static_cast<unsigned>(early_count));
 }
 
 void Forwarder::handle_packet(const AuthenticatedFrame& frame) {

@@ -31,6 +31,9 @@ constexpr unsigned kMaxQueryFailureCount = 4;
 constexpr std::uint8_t kMaxRefusalCount = 2;
 /// Neighbours that are checked, or distrusted although no other path is known to work.
 constexpr std::ptrdiff_t kMaxUnconfirmedCount = 2;
+/// A check of a longer route takes more of the budget, up to 10 minutes.
+constexpr Cost kFullRateCost = 24 * kUnitCost;
+constexpr int kMaxCheckTokenCount = 60;
 constexpr std::uint8_t kLossWeight = 2;
 constexpr std::uint8_t kLossyScore = 2 * kLossWeight;
 /// The honest relays before a dropping one fail a check or two, until its predecessor avoids it.
@@ -110,7 +113,10 @@ void RouteChecker::inspect_departure(Packet& packet, const Neighbor& next_hop) {
       {route->pump_id, routes_.get_advertised_distance(*route, next_hop.index),
        static_cast<Cost>(cost - routes_.get_link_cost(next_hop.index))});
   if (entry == nullptr) return;
-  check_budget_.consume_token(now);
+  // A path of n hops has n relays that check it, and each check takes up to n hops.
+  const int length = cost / kFullRateCost;
+  for (int count = 0; count <= std::min(length * length, kMaxCheckTokenCount); ++count)
+    check_budget_.consume_token(now);
   if (!is_sample) return;
   // No honest relay may drop the sample.
   if (packet.is_discardable()) packet.kind = PacketKind::kUpward;
