@@ -288,7 +288,7 @@ class ReadingCampaign : HolderTestbed {
                                             holder->has_stored(number, MessageKind::kStandby));
                                   }))
               << "pump " << to_underlying(node->identity.get_id()) << " never had reading "
-              << number;
+              << number << ", whose holder is " << to_underlying(interval.holder);
         }
       }
     }

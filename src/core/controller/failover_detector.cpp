@@ -12,6 +12,8 @@ constexpr Duration kFailoverTimeout = 45s;
 constexpr int kSilentRoundTripCount = 6;
 /// After a cold start or an outage of all pumps, every controller has a handshake or a backlog.
 constexpr Duration kRecoveryAllowance = 40s;
+/// A shorter loss of all standbys only pauses the silence.
+constexpr Duration kMinStandbyOutage = 30s;
 constexpr Duration kSilentOwnerRetryInterval = 30s;
 /// A shorter loss of a route is taken for a repair.
 constexpr Duration kMinRouteLoss = 10s;
@@ -84,7 +86,8 @@ void FailoverDetector::track_standbys() {
     return;
   }
   const Instant lost_at = std::exchange(standbys_lost_at_, std::nullopt).value_or(now);
-  if (!needs_standby() || now - lost_at < (is_active_ ? kFailoverTimeout : kMinRouteLoss)) return;
+  if (silent_since_) *silent_since_ += now - lost_at;
+  if (!needs_standby() || now - lost_at < kMinStandbyOutage) return;
   is_active_ = false;
   silent_since_ = now;
   is_recovering_ = true;
@@ -92,8 +95,10 @@ void FailoverDetector::track_standbys() {
 
 Instant FailoverDetector::compute_timeout(const OwnerState& owner) const {
   if (!silent_since_ || standbys_lost_at_) return kNever;
-  const Duration answer_timeout = is_recovering_ ? kFailoverTimeout + kRecoveryAllowance
-                                                 : kSilentRoundTripCount * owner.round_trip;
+  // The pump and the relays hold receipts on an idle path too.
+  const Duration round_trip = owner.round_trip - 2 * context_.network.get_receipt_delay();
+  const Duration answer_timeout =
+      is_recovering_ ? kFailoverTimeout + kRecoveryAllowance : kSilentRoundTripCount * round_trip;
   Instant timeout_at = *silent_since_ + std::max(kFailoverTimeout, answer_timeout);
   if (owner.unreachable_since) {
     timeout_at = std::min(timeout_at, std::max(*silent_since_ + kFailoverTimeout,

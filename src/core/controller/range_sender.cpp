@@ -15,6 +15,10 @@ constexpr Duration kUnorderedTimeSlice = 10s;
 constexpr Duration kFirstStandbyInterval = 40s;
 /// Two thirds of the reading interval, so the backlog shrinks.
 constexpr Duration kStandbyInterval = 20s;
+/// The backlog of a failover at the usual reading interval. Pacing would make a longer one late.
+constexpr std::uint8_t kMaxPacedBacklogCount = 4;
+/// A slower handshake has crossed many relays or a queue.
+constexpr Duration kMaxUnpacedRoundTrip = 1s;
 
 }  // namespace
 
@@ -25,6 +29,7 @@ void RangeSender::start_session(const ResumePoint& resume_point) {
   paced_begin_ = {};
   clock_retry_count_ = 0;
   window_.record_round_trip(context_.clock.get_time() - session_.get_last_send_time());
+  paced_count_ = window_.get_latest_round_trip() > kMaxUnpacedRoundTrip ? kMaxPacedBacklogCount : 0;
   last_ordered_ = resume_point.id;
   prioritize_backlog();
   start_page(outbox_.find_resume_sequence(resume_point));
@@ -172,7 +177,9 @@ void RangeSender::send_next_segment() {
 
 void RangeSender::pace_standby_messages() {
   const SequenceNumber next = get_head().sequence + get_sent_count() + 1;
-  if (next <= paced_begin_ || !window_.is_path_queueing()) return;
+  if (next <= paced_begin_ || get_backlog_count() > kMaxPacedBacklogCount) return;
+  if (paced_count_ == 0 && !window_.is_path_queueing()) return;
+  if (paced_count_ > 0) --paced_count_;
   const bool is_first = std::exchange(paced_begin_, next) == SequenceNumber{};
   paced_until_ = context_.clock.get_time() + (is_first ? kFirstStandbyInterval : kStandbyInterval);
 }
@@ -185,7 +192,8 @@ std::size_t RangeSender::get_backlog_count() const {
 Instant RangeSender::get_send_time() const {
   if (!has_unsent_segment()) return kNever;
   const Instant time = is_range_open_ ? window_.get_send_time() : Instant{};
-  const bool is_paced = !is_page_due() && get_head().sequence + get_sent_count() >= paced_begin_;
+  const bool is_paced = !is_page_due() && get_backlog_count() <= kMaxPacedBacklogCount &&
+                        get_head().sequence + get_sent_count() >= paced_begin_;
   return is_paced ? std::max(time, paced_until_) : time;
 }
 

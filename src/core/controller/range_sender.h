@@ -76,7 +76,7 @@ class RangeSender {
   bool is_page_only_clock_sample() const;
   /// When the next page or message may be sent, or kNever if there is none.
   Instant get_send_time() const;
-  /// Delays the message after the one that is being sent to a standby, if the path is queueing.
+  /// Delays the message after the one that is being sent to a standby, if the path is slow.
   void pace_standby_messages();
   /// Returns false if a later answer has overtaken this one.
   bool record_answer(std::uint16_t echo, bool is_behind);
@@ -134,6 +134,8 @@ class RangeSender {
   std::uint8_t repeat_count_ = 0;
   /// The pages that this session has added to give the pump a less delayed ClockSample.
   std::uint8_t clock_retry_count_ = 0;
+  /// The further messages to a standby that are paced even without queueing.
+  std::uint8_t paced_count_ = 0;
 };
 
 }  // namespace fieldmesh

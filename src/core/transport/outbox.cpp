@@ -123,7 +123,8 @@ bool Outbox::apply_request(NodeId pump_id, const RangeRequest& request) {
   const SequenceNumber first_queued = get_range().first_queued;
   if (pump_id == standby_id_ && position.sequence >= first_queued) {
     // It takes no settled message from its holder, because only the owner may do that.
-    ledger_.assign_range(std::max(request.begin, first_queued), request.end,
+    ledger_.assign_range(std::max(request.begin, first_queued),
+                         request.end > first_queued ? kNoEnd : request.end,
                          Holder(pump_id, /*is_standby=*/true));
     return settle_messages(pump_id, request);
   }
