@@ -137,6 +137,7 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
   if (entry.geo_position) site.geo_position = entry.geo_position;
   if (entry.has_block_column) site.block = entry.block;
   if (entry.has_solar_column) site.is_solar = entry.is_solar;
+  if (entry.has_service_column) site.is_out_of_service = entry.is_out_of_service;
   // A lockout does not wait for a spare, so the flag must not outlast an installation.
   if (entry.has_spare_column)
     site.is_spare = entry.is_spare && (was_spare || site.replaced_ids.empty());

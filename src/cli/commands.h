@@ -13,6 +13,7 @@ void add_inspect_command(CLI::App& parent);
 void add_submit_command(CLI::App& parent);
 void add_order_list_command(CLI::App& parent);
 void add_lockout_command(CLI::App& parent);
+void add_farm_command(CLI::App& parent);
 void add_confirm_restore_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);
 void add_ping_command(CLI::App& parent);

@@ -1,7 +1,5 @@
-#include <thread>
-
 #include "cli/commands.h"
-#include "cli/node_connection.h"
+#include "cli/pump_query.h"
 #include "client/lockout.h"
 #include "host/text.h"
 
@@ -12,24 +10,17 @@ using client::Lockout;
 using client::UnconfirmedDevice;
 
 constexpr std::size_t kMaxListedControllerCount = 20;
-constexpr auto kPollInterval = 500ms;
+/// The exit code of "All reachable".
+constexpr int kExitAllReachable = 3;
 /// Indexed by UnconfirmedDevice::Reason.
 constexpr std::array kReasonTexts{
     "never seen",  "other key",        "no summary from its pump", "counting its controllers",
     "unreachable", "may lack an order"};
 
-struct LockoutOptions {
-  ConnectionOptions connection;
-  std::optional<std::string> site_list_path;
+struct LockoutOptions : PumpQueryOptions {
   std::vector<NodeId> required_ids;
   bool wait = false;
 };
-
-std::string format_age(Duration age) {
-  if (age < 2min) return fmt::format("{} s", std::max(age, Duration{}) / 1s);
-  if (age < 2h) return fmt::format("{} min", age / 1min);
-  return age < 48h ? fmt::format("{} h", age / 1h) : fmt::format("{} days", age / 24h);
-}
 
 std::string describe_device(Role role, const UnconfirmedDevice& device, client::Timestamp now) {
   std::string text = fmt::format("\n  {} {}", get_role_name(role), device.id);
@@ -38,6 +29,8 @@ std::string describe_device(Role role, const UnconfirmedDevice& device, client::
   text += fmt::format(": {}", kReasonTexts.at(to_underlying(device.reason)));
   if (device.last_seen_at)
     text += fmt::format(", last seen {} ago", format_age(now - *device.last_seen_at));
+  if (device.is_out_of_service) return text + "; out of service";
+  if (device.was_silent) text += "; silent before the order";
   return text;
 }
 
@@ -64,27 +57,17 @@ std::string describe_lockout(const Lockout& lockout) {
 
 Result<> run_lockout(const LockoutOptions& options, Output& output) {
   NodeConnection connection(options.connection);
-  FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
-  if (greeting.role != Role::kPump)
-    return make_input_error("node {} is a controller; ask any pump", greeting.node);
-  const auto sites =
-      connection.load_sites(options.site_list_path.value_or(connection.get_site_list_path()));
-  if (!sites)
-    return make_input_error("{}; pass the farm's site list with --sites", sites.error().message);
-  const auto send_request = [&connection](const client::Json& request) {
-    return connection.call_method<client::Json>(&client::NodeClient::send_request, request);
-  };
-  const auto deadline =
-      std::chrono::steady_clock::now() +
-      std::chrono::duration<double>(options.wait ? options.connection.timeout_s : 0);
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
-    FIELDMESH_TRY_ASSIGN(const Lockout lockout,
-                         client::query_lockout(send_request, *sites, {options.required_ids}));
-    if (!lockout.is_complete() && std::chrono::steady_clock::now() < deadline) continue;
-    output.print_result(client::encode_lockout(lockout), describe_lockout(lockout));
-    if (lockout.is_complete()) return {};
-    return make_failure("the farm has not confirmed epoch {}", to_underlying(lockout.epoch));
-  }
+  FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites, start_pump_query(connection, options));
+  const std::chrono::duration<double> wait_time(options.wait ? options.connection.timeout_s : 0);
+  FIELDMESH_TRY_ASSIGN(
+      const Lockout lockout,
+      client::wait_for_lockout(
+          make_request_sender(connection), sites, {options.required_ids},
+          std::chrono::steady_clock::now() + std::chrono::duration_cast<Duration>(wait_time)));
+  output.print_result(client::encode_lockout(lockout), describe_lockout(lockout));
+  if (lockout.is_complete()) return {};
+  if (lockout.is_final()) throw CLI::RuntimeError(kExitAllReachable);
+  return make_failure("the farm has not confirmed epoch {}", to_underlying(lockout.epoch));
 }
 
 }  // namespace
@@ -93,16 +76,12 @@ void add_lockout_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand(
       "lockout", "Ask a pump whether the whole farm has locked out the revoked devices");
   auto& options = bind_action(command, run_lockout);
-  add_connection_options(command, options.connection);
-  command
-      .add_option("--sites", options.site_list_path,
-                  "The farm's site list (default: sites.json beside the socket)")
-      ->type_name("FILE");
+  add_pump_query_options(command, options);
   command.add_option("devices", options.required_ids, "Devices that must be revoked")
       ->transform(strip_leading_zeros)
       ->type_name("ID")
       ->check(CLI::Range(1U, kMaxNodeId));
-  command.add_flag("--wait", options.wait, "Wait for every device, for up to --timeout");
+  command.add_flag("--wait", options.wait, "Wait for every reachable device, for up to --timeout");
 }
 
 }  // namespace fieldmesh

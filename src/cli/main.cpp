@@ -23,6 +23,7 @@ void add_commands(CLI::App& app) {
   add_submit_command(app);
   add_order_list_command(app);
   add_lockout_command(app);
+  add_farm_command(app);
   add_confirm_restore_command(app);
   add_status_command(app);
   add_ping_command(app);

@@ -13,14 +13,12 @@ using Reason = UnconfirmedDevice::Reason;
 
 constexpr std::array kReasonNames{"never_seen", "other_state", "unreported",
                                   "counting",   "unreachable", "restored"};
-/// Two probe intervals, so that one lost probe does not make the answer flicker.
-constexpr int kMaxSilenceSeconds = 60;
-/// A round trip across the largest farm.
-constexpr int kProbeTimeoutSeconds = 7;
-constexpr auto kProbePollInterval = 100ms;
+constexpr auto kLockoutPollInterval = 50ms;
 
-Timestamp parse_timestamp(const Json& json) {
-  return Timestamp{Timestamp::duration{json.get<std::int64_t>()}};
+/// A pump that is in contact is always waited for, because it may hold an order or a controller.
+bool is_excused(const UnconfirmedDevice& device) {
+  return device.was_silent || (device.is_out_of_service && device.reason != Reason::kCounting &&
+                               device.reason != Reason::kRestored);
 }
 
 /// The unrevoked devices of one role, each of which is confirmed or not.
@@ -42,7 +40,14 @@ class Tally {
   void add_unconfirmed(const UnconfirmedDevice& device) {
     if (revoked_ids_.contains(device.id)) return;
     auto& entry = devices_.try_emplace(device.id, device).first->second;
-    if (entry && entry->last_seen_at < device.last_seen_at) entry = device;
+    if (!entry || !device.last_seen_at) return;
+    const bool was_silent = entry->was_silent && device.was_silent;
+    if (entry->last_seen_at < device.last_seen_at) entry = device;
+    entry->was_silent = was_silent;
+  }
+  UnconfirmedDevice* find_unconfirmed(NodeId id) {
+    const auto entry = devices_.find(id);
+    return entry != devices_.end() && entry->second ? &*entry->second : nullptr;
   }
   std::vector<UnconfirmedDevice> list_unconfirmed() const {
     std::vector<UnconfirmedDevice> devices;
@@ -50,7 +55,8 @@ class Tally {
       if (device) devices.push_back(*device);
     }
     std::ranges::stable_sort(devices, {}, [](const UnconfirmedDevice& device) {
-      return std::pair(device.reason, device.last_seen_at.value_or(Timestamp::max()));
+      return std::tuple(is_excused(device), device.reason,
+                        device.last_seen_at.value_or(Timestamp::max()));
     });
     return devices;
   }
@@ -60,90 +66,74 @@ class Tally {
   std::map<NodeId, std::optional<UnconfirmedDevice>> devices_;
 };
 
-/// Decides which pumps of a `summaries` result are out of contact.
-class ContactCheck {
- public:
-  /// Accepts a pump that has answered within kMaxSilenceSeconds.
-  ContactCheck() = default;
-  /// Accepts a pump only if it has answered since `probe`, the result that started the probes.
-  explicit ContactCheck(const Json& probe) : answer_counts_(std::in_place) {
-    for (const Json& pump : probe.at("pumps"))
-      answer_counts_->emplace(pump.at("pump"), pump.at("answer_count"));
+/// Returns when the first pump stored the asked pump's state, if any knows.
+std::optional<Timestamp> find_order_time(const PumpSummaries& summaries) {
+  std::optional<Timestamp> time;
+  for (const PumpSummary& pump : summaries.pumps) {
+    if (pump.has_state && pump.state_changed_at)
+      time = std::min(time.value_or(Timestamp::max()), *pump.state_changed_at);
   }
-
-  bool is_silent(const Json& pump) const {
-    if (pump.at("silent_s").is_null()) return true;
-    if (!answer_counts_) return pump.at("silent_s") >= kMaxSilenceSeconds;
-    // Another client may have started the next probe already.
-    const auto entry = answer_counts_->find(pump.at("pump"));
-    return !pump.at("unanswered_s").is_null() && entry != answer_counts_->end() &&
-           pump.at("answer_count") == entry->second;
-  }
-
- private:
-  std::optional<std::map<NodeId, std::uint64_t>> answer_counts_;
-};
-
-/// The first request after a pause starts the probes, so it waits for their answers.
-Result<Json> fetch_summaries(const RequestSender& send_request, const ContactCheck& contact) {
-  const auto is_answer_due = [&contact](const Json& pump) {
-    return contact.is_silent(pump) && pump.at("unanswered_s") < kProbeTimeoutSeconds;
-  };
-  for (;; std::this_thread::sleep_for(kProbePollInterval)) {
-    FIELDMESH_TRY_ASSIGN(Json state, send_request({{"method", "summaries"}}));
-    if (!state.at("pumps").front().contains("has_checked_table")) {
-      return make_failure(
-          "fieldmeshd is older than this program; restart it to finish the upgrade");
-    }
-    if (std::ranges::none_of(state.at("pumps"), is_answer_due)) return state;
-  }
+  return time;
 }
 
-std::optional<Timestamp> find_contact_time(const Json& state, const Json& pump) {
-  if (pump.at("silent_s").is_null()) return std::nullopt;
-  return parse_timestamp(state.at("time_us")) - pump.at("silent_s").get<std::int64_t>() * 1s;
+bool is_challenge_open(const PumpSummaries& summaries, const PumpSummary& pump) {
+  return !pump.unreachable_since && pump.challenged_at > summaries.uptime - summaries.timeout;
 }
 
-/// `state` is the result of `summaries`, and `pump` is one of its pumps.
-void count_pump(const Json& state, const Json& pump, const ContactCheck& contact, Tally& pumps) {
-  const NodeId id = pump.at("pump");
-  const Json& digest = state.at("state_digest");
-  const std::optional<Timestamp> heard_at = find_contact_time(state, pump);
-  if (contact.is_silent(pump)) {
-    pumps.add_unconfirmed({{id}, Reason::kUnreachable, heard_at});
-  } else if (pump.at("pump") == state.at("pump") && state.at("may_be_behind").get<bool>()) {
-    pumps.add_unconfirmed({{id}, Reason::kRestored});
-  } else if (pump.at("state_digest") != digest) {
-    pumps.add_unconfirmed({{id}, Reason::kOtherState, heard_at});
-  } else if (pump.at("summary_digest") != digest || !pump.at("has_checked_table").get<bool>()) {
-    pumps.add_unconfirmed({{id}, Reason::kCounting});
-  } else {
-    pumps.add_confirmed(id);
+/// True if `pump` has shown its state since `window_start`. Its table for a new state may have been
+/// on its way by then, which saves a round trip after each order.
+bool is_recently_heard(const PumpSummaries& summaries, const PumpSummary& pump,
+                       Uptime window_start) {
+  return pump.heard_at >= window_start || (pump.table_received_at >= window_start &&
+                                           pump.heard_at >= window_start - summaries.timeout);
+}
+
+/// Returns nullopt if `pump` has confirmed, however long ago.
+std::optional<UnconfirmedDevice> judge_pump(const PumpSummaries& summaries, const PumpSummary& pump,
+                                            Uptime window_start) {
+  const std::optional<Timestamp> heard_at = summaries.to_timestamp(pump.heard_at);
+  const bool is_overdue = pump.challenged_at && !is_challenge_open(summaries, pump) &&
+                          !is_recently_heard(summaries, pump, window_start);
+  if (pump.unreachable_since || !pump.has_summary || is_overdue) {
+    const bool was_silent =
+        pump.unreachable_since &&
+        summaries.to_timestamp(pump.unreachable_since) < find_order_time(summaries);
+    return UnconfirmedDevice{{pump.id}, Reason::kUnreachable, heard_at, kNoNode, was_silent};
   }
+  if (&pump == &summaries.pumps.front() && summaries.may_be_behind)
+    return UnconfirmedDevice{{pump.id}, Reason::kRestored};
+  if (!pump.has_state) return UnconfirmedDevice{{pump.id}, Reason::kOtherState, heard_at};
+  if (!pump.has_table || !pump.has_checked_table)
+    return UnconfirmedDevice{{pump.id}, Reason::kCounting};
+  return std::nullopt;
 }
 
-Result<> count_controllers(const RequestSender& send_request, const Json& state, const Json& pump,
-                           Tally& controllers) {
-  const NodeId pump_id = pump.at("pump");
-  const std::optional<Timestamp> heard_at = find_contact_time(state, pump);
+/// `is_pump_silent` means that `pump` was silent before the order.
+Result<> count_controllers(const RequestSender& send_request, const PumpSummaries& summaries,
+                           const PumpSummary& pump, bool is_pump_silent, Tally& controllers) {
+  const std::optional<Timestamp> heard_at = summaries.to_timestamp(pump.heard_at);
+  const std::optional<Timestamp> order_time = find_order_time(summaries);
   for (Json first_id = 1; !first_id.is_null();) {
-    const Json request{{"method", "summary"}, {"pump", pump_id}, {"first", first_id}};
+    const Json request{{"method", "summary"}, {"pump", pump.id}, {"first", first_id}};
     FIELDMESH_TRY_ASSIGN(const Json page, send_request(request));
-    const bool is_current = page.at("summary_digest") == state.at("state_digest");
+    const bool is_current = page.at("summary_digest") == summaries.state_digest;
     for (const Json& range : page.at("confirmed")) {
       for (std::uint32_t id = range.at(0), last = range.at(1); id <= last; ++id) {
         if (is_current) {
           controllers.add_confirmed(NodeId{id});
         } else {
-          controllers.add_unconfirmed({{NodeId{id}}, Reason::kUnknown, heard_at, pump_id});
+          controllers.add_unconfirmed(
+              {{NodeId{id}}, Reason::kUnknown, heard_at, pump.id, is_pump_silent});
         }
       }
     }
     for (const Json& entry : page.at("unconfirmed")) {
-      controllers.add_unconfirmed({{entry.at(0).get<NodeId>()},
-                                   Reason::kOtherState,
-                                   parse_timestamp(entry.at(1)),
-                                   pump_id});
+      const Timestamp last_seen_at = decode_timestamp(entry.at(1));
+      const bool was_silent =
+          is_pump_silent ||
+          (is_current && pump.has_listened && last_seen_at + summaries.silence_time < order_time);
+      controllers.add_unconfirmed(
+          {{entry.at(0).get<NodeId>()}, Reason::kOtherState, last_seen_at, pump.id, was_silent});
     }
     first_id = page.at("next");
   }
@@ -184,23 +174,32 @@ Result<bool> count_heard_devices(const RequestSender& send_request, const std::v
   return has_dropped_devices;
 }
 
+/// `revocations` was fetched before `summaries`, so their state includes every listed revocation.
 Result<Lockout> count_devices(const RequestSender& send_request, const std::vector<Site>& sites,
-                              const LockoutQuery& query, const ContactCheck& contact) {
-  FIELDMESH_TRY_ASSIGN(const Json revocations, fetch_revocations(send_request));
-  // In this order, the state of the summaries includes every listed revocation.
-  FIELDMESH_TRY_ASSIGN(const Json state, fetch_summaries(send_request, contact));
+                              const LockoutQuery& query, const Json& revocations,
+                              const PumpSummaries& summaries, Uptime window_start) {
   const std::set<NodeId> revoked_ids = revocations.at("revoked");
   Tally pumps(revoked_ids);
   Tally controllers(revoked_ids);
-  for (const Json& pump : state.at("pumps")) {
-    count_pump(state, pump, contact, pumps);
-    FIELDMESH_TRY(count_controllers(send_request, state, pump, controllers));
+  // The pumps that can tell that a controller which they have never heard was silent.
+  std::set<NodeId> informed_pump_ids;
+  for (const PumpSummary& pump : summaries.pumps) {
+    const auto unconfirmed = judge_pump(summaries, pump, window_start);
+    const bool is_silent = unconfirmed && unconfirmed->was_silent;
+    if (unconfirmed) {
+      pumps.add_unconfirmed(*unconfirmed);
+    } else {
+      pumps.add_confirmed(pump.id);
+    }
+    if (is_silent || (!unconfirmed && pump.has_listened && find_order_time(summaries)))
+      informed_pump_ids.insert(pump.id);
+    FIELDMESH_TRY(count_controllers(send_request, summaries, pump, is_silent, controllers));
   }
   FIELDMESH_TRY_ASSIGN(const bool has_dropped_devices,
                        count_heard_devices(send_request, sites, pumps, controllers));
 
-  const NodeId own_id = state.at("pump");
-  Lockout lockout{.time = parse_timestamp(state.at("time_us")),
+  const NodeId own_id = summaries.pumps.front().id;
+  Lockout lockout{.time = summaries.time,
                   .epoch = revocations.at("epoch"),
                   .is_pump_revoked = revoked_ids.contains(own_id),
                   .has_dropped_devices = has_dropped_devices};
@@ -215,12 +214,19 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
     Tally& tally = site.role == Role::kPump ? pumps : controllers;
     if (site.is_spare && !tally.contains(site.id) && !revoked_ids.contains(site.id)) {
       ++lockout.spare_count;
-    } else {
-      tally.add_unconfirmed(
-          {{site.id},
-           Reason::kNeverSeen,
-           std::nullopt,
-           site.role == Role::kPump ? kNoNode : resolve_pump(assignments, site.id, site.pump_id)});
+      continue;
+    }
+    const NodeId pump_id =
+        site.role == Role::kPump ? kNoNode : resolve_pump(assignments, site.id, site.pump_id);
+    tally.add_unconfirmed({{site.id},
+                           Reason::kNeverSeen,
+                           std::nullopt,
+                           pump_id,
+                           informed_pump_ids.contains(pump_id)});
+    if (UnconfirmedDevice* device = tally.find_unconfirmed(site.id)) {
+      device->is_out_of_service = site.is_out_of_service;
+      // Only a revoked pump may have heard it lately.
+      if (revoked_ids.contains(pump_id)) device->was_silent = false;
     }
   }
   lockout.has_site_list = names.contains(own_id);
@@ -247,12 +253,25 @@ std::string describe_devices(const std::vector<NamedDevice>& devices) {
                      devices.size() > 1 ? fmt::format(" and {} more", devices.size() - 1) : "");
 }
 
+/// Returns a text such as "1 pump and 3 controllers", which is empty if there is no such device.
+std::string count_unconfirmed(const Lockout& lockout, bool are_excused) {
+  std::vector<std::string> counts;
+  for (const auto& [devices, noun] : {std::pair(&lockout.unconfirmed_pumps, "pump"),
+                                      std::pair(&lockout.unconfirmed_controllers, "controller")}) {
+    if (const auto count = std::ranges::count(*devices, are_excused, is_excused); count > 0)
+      counts.push_back(fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s"));
+  }
+  return fmt::format("{}", fmt::join(counts, " and "));
+}
+
 Json encode_device(const NamedDevice& device) { return {{"id", device.id}, {"site", device.site}}; }
 
 Json encode_device(const UnconfirmedDevice& device) {
   Json json = encode_device(static_cast<const NamedDevice&>(device));
   json["reason"] = kReasonNames.at(to_underlying(device.reason));
   json["last_seen_us"] = device.last_seen_at ? Json(to_microseconds(*device.last_seen_at)) : Json();
+  json["silent_before_order"] = device.was_silent;
+  json["out_of_service"] = device.is_out_of_service;
   if (device.pump_id != kNoNode) json["pump"] = device.pump_id;
   return json;
 }
@@ -269,9 +288,14 @@ Json encode_devices(const std::vector<Device>& devices, std::size_t max_count = 
 }  // namespace
 
 bool Lockout::is_complete() const {
+  return is_final() && unconfirmed_pumps.empty() && unconfirmed_controllers.empty();
+}
+
+bool Lockout::is_final() const {
   return has_site_list && !is_pump_revoked && !has_dropped_devices && controller_count > 0 &&
          replaced_not_revoked.empty() && required_not_revoked.empty() &&
-         unconfirmed_pumps.empty() && unconfirmed_controllers.empty();
+         std::ranges::all_of(unconfirmed_pumps, is_excused) &&
+         std::ranges::all_of(unconfirmed_controllers, is_excused);
 }
 
 Verdict make_verdict(const Lockout& lockout) {
@@ -299,15 +323,18 @@ Verdict make_verdict(const Lockout& lockout) {
             "Another pump has reported more devices than a farm can have, so this pump has not "
             "stored them all. If that pump is stolen, replace it and install the new site list."};
   }
-  std::vector<std::string> counts;
-  for (const auto& [count, noun] :
-       {std::pair(lockout.unconfirmed_pumps.size(), "pump"),
-        std::pair(lockout.unconfirmed_controllers.size(), "controller")}) {
-    if (count > 0) counts.push_back(fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s"));
+  if (lockout.is_final()) {
+    return {
+        "All reachable",
+        fmt::format("Every reachable device has {}. Not confirmed, but out of service or "
+                    "already silent before the order: {}.",
+                    revoked.empty() ? "the current key" : "locked out " + describe_devices(revoked),
+                    count_unconfirmed(lockout, /*are_excused=*/true))};
   }
-  if (!counts.empty()) {
+  if (const std::string counts = count_unconfirmed(lockout, /*are_excused=*/false);
+      !counts.empty()) {
     return {revoked.empty() ? "In progress" : "Not yet",
-            fmt::format("Waiting for {} to confirm the current key.", fmt::join(counts, " and "))};
+            fmt::format("Waiting for {} to confirm the current key.", counts)};
   }
   if (lockout.controller_count == 0) return {"Unknown", "The farm has no active controller."};
   return {"Unconfirmed",
@@ -315,22 +342,100 @@ Verdict make_verdict(const Lockout& lockout) {
           "may be others."};
 }
 
+Uptime LockoutWatcher::update_window(const PumpSummaries& summaries) {
+  // The pump may have restarted.
+  if (std::exchange(polled_at_, summaries.uptime) > summaries.uptime || !started_at_) {
+    started_at_ = summaries.uptime;
+    counted_revision_.reset();
+  }
+  return std::max(*started_at_, summaries.uptime - 2 * summaries.timeout);
+}
+
+Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
+  FIELDMESH_TRY_ASSIGN(const Json revocations, fetch_revocations(send_request));
+  FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries, fetch_summaries(send_request));
+  const Uptime window_start = update_window(summaries);
+  counted_revision_ = summaries.revision;
+  counted_at_ = summaries.uptime;
+  FIELDMESH_TRY_ASSIGN(Lockout lockout, count_devices(send_request, sites_, query_, revocations,
+                                                      summaries, window_start));
+  if (!lockout.is_final()) {
+    // A pump that has just started is still asking the others.
+    lockout.is_pending = std::ranges::any_of(summaries.pumps, [&](const PumpSummary& pump) {
+      return !pump.heard_at && is_challenge_open(summaries, pump) &&
+             summaries.uptime < *started_at_ + summaries.timeout;
+    });
+    return lockout;
+  }
+  // A pump that has just been cut off may have missed an order.
+  for (const PumpSummary& pump : summaries.pumps) {
+    if (judge_pump(summaries, pump, window_start) ||
+        is_recently_heard(summaries, pump, window_start))
+      continue;
+    lockout.unconfirmed_pumps.push_back({{pump.id}, Reason::kCounting});
+    lockout.is_pending = true;
+  }
+  if (lockout.is_pending)
+    FIELDMESH_TRY(fetch_summaries(send_request, {{"challenge_before_ms", window_start.count()}}));
+  return lockout;
+}
+
+Result<std::optional<Lockout>> LockoutWatcher::poll_final_answer(
+    const RequestSender& send_request) {
+  FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries,
+                       fetch_summaries(send_request, {{"cached", true}}));
+  const Uptime window_start = update_window(summaries);
+  const auto is_awaited = [&](const PumpSummary& pump) {
+    const auto device = judge_pump(summaries, pump, window_start);
+    if (!device) {
+      return pump.challenged_at >= window_start &&
+             !is_recently_heard(summaries, pump, window_start);
+    }
+    if (device->was_silent) return false;
+    const auto site = std::ranges::find(sites_, pump.id, &Site::id);
+    return site == sites_.end() || !site->is_out_of_service;
+  };
+  const bool is_unchanged =
+      counted_revision_ == summaries.revision && summaries.uptime < counted_at_ + summaries.timeout;
+  if (summaries.epoch < query_.min_epoch || is_unchanged ||
+      std::ranges::any_of(summaries.pumps, is_awaited))
+    return std::nullopt;
+  FIELDMESH_TRY_ASSIGN(Lockout lockout, poll_answer(send_request));
+  return lockout.is_final() ? std::optional(std::move(lockout)) : std::nullopt;
+}
+
+Result<Lockout> wait_for_lockout(const RequestSender& send_request, const std::vector<Site>& sites,
+                                 const LockoutQuery& query,
+                                 std::chrono::steady_clock::time_point deadline) {
+  LockoutWatcher watcher(sites, query);
+  for (; std::chrono::steady_clock::now() < deadline;
+       std::this_thread::sleep_for(kLockoutPollInterval)) {
+    FIELDMESH_TRY_ASSIGN(auto lockout, watcher.poll_final_answer(send_request));
+    if (lockout) return *std::move(lockout);
+  }
+  for (;;) {
+    const auto started_at = std::chrono::steady_clock::now();
+    FIELDMESH_TRY_ASSIGN(Lockout lockout, watcher.poll_answer(send_request));
+    if (!lockout.is_pending) return lockout;
+    // A count of the largest farm takes much of the pump's time.
+    std::this_thread::sleep_for(kLockoutPollInterval +
+                                (std::chrono::steady_clock::now() - started_at));
+  }
+}
+
 Result<Lockout> query_lockout(const RequestSender& send_request, const std::vector<Site>& sites,
                               const LockoutQuery& query) {
-  FIELDMESH_TRY_ASSIGN(Lockout lockout, count_devices(send_request, sites, query, {}));
-  if (!lockout.is_complete() || lockout.pump_count == 1) return lockout;
-  // A pump that has just been cut off may have missed an order.
-  FIELDMESH_TRY_ASSIGN(const Json probe, send_request({{"method", "summaries"}, {"probe", true}}));
-  return count_devices(send_request, sites, query, ContactCheck(probe));
+  return wait_for_lockout(send_request, sites, query, {});
 }
 
 Result<std::set<NodeId>> list_heard_ids(const RequestSender& send_request) {
-  FIELDMESH_TRY_ASSIGN(const Json state, fetch_summaries(send_request, {}));
+  FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries, fetch_summaries(send_request));
   const std::set<NodeId> revoked_ids;
   Tally devices(revoked_ids);
-  for (const Json& pump : state.at("pumps")) {
-    devices.add_confirmed(pump.at("pump"));
-    FIELDMESH_TRY(count_controllers(send_request, state, pump, devices));
+  for (const PumpSummary& pump : summaries.pumps) {
+    devices.add_confirmed(pump.id);
+    FIELDMESH_TRY(
+        count_controllers(send_request, summaries, pump, /*is_pump_silent=*/false, devices));
   }
   FIELDMESH_TRY(count_heard_devices(send_request, {}, devices, devices));
   return devices.list_ids();
@@ -341,6 +446,7 @@ Json encode_lockout(const Lockout& lockout, std::size_t max_controller_count) {
   return {{"time_us", to_microseconds(lockout.time)},
           {"epoch", lockout.epoch},
           {"complete", lockout.is_complete()},
+          {"final", lockout.is_final()},
           {"answer", verdict.answer},
           {"reason", verdict.reason},
           {"has_site_list", lockout.has_site_list},

@@ -5,10 +5,9 @@
 // between pumps can drop it from the count.
 #pragma once
 
-#include <functional>
 #include <set>
 
-#include "client/protocol_json.h"
+#include "client/pump_summaries.h"
 #include "host/site.h"
 
 namespace fieldmesh::client {
@@ -34,6 +33,9 @@ struct UnconfirmedDevice : NamedDevice {
   std::optional<Timestamp> last_seen_at;
   /// Of a controller: the pump that heard it last, or else the one in the site list.
   NodeId pump_id{};
+  /// No pump had heard it for longer than its keepalive interval when the order arrived.
+  bool was_silent = false;
+  bool is_out_of_service = false;
 };
 
 struct Lockout {
@@ -53,8 +55,13 @@ struct Lockout {
   std::vector<NamedDevice> required_not_revoked;
   std::vector<UnconfirmedDevice> unconfirmed_pumps;
   std::vector<UnconfirmedDevice> unconfirmed_controllers;  // The longest silent first.
+  /// The answer waits for the pumps that it has just asked.
+  bool is_pending = false;
 
+  /// Every device has confirmed.
   bool is_complete() const;
+  /// Every device has confirmed, was silent before the order, or is out of service.
+  bool is_final() const;
 };
 
 /// What every interface shows.
@@ -65,18 +72,47 @@ struct Verdict {
 
 Verdict make_verdict(const Lockout& lockout);
 
-/// Sends one request to a pump's fieldmeshd.
-using RequestSender = std::function<Result<Json>(const Json& request)>;
-
 struct LockoutQuery {
   /// Devices that must be among the revoked ones.
   std::vector<NodeId> required_ids;
+  /// LockoutWatcher::poll_final_answer() waits until the pump has this epoch.
+  Epoch min_epoch{};
 };
 
-/// The result is complete only if every other pump has answered during this call.
+/// One question to a pump, which takes several polls. An answer is final only if every other pump
+/// in contact has shown its state since the first poll.
+class LockoutWatcher {
+ public:
+  /// `sites` must outlive the watcher.
+  LockoutWatcher(const std::vector<Site>& sites, LockoutQuery query)
+      : sites_(sites), query_(std::move(query)) {}
+
+  [[nodiscard]] Result<Lockout> poll_answer(const RequestSender& send_request);
+  /// Returns only a final answer. While there cannot be one, it takes one small request.
+  [[nodiscard]] Result<std::optional<Lockout>> poll_final_answer(const RequestSender& send_request);
+
+ private:
+  /// Returns the earliest time at which a pump must have been heard.
+  Uptime update_window(const PumpSummaries& summaries);
+
+  const std::vector<Site>& sites_;
+  LockoutQuery query_;
+  std::optional<Uptime> started_at_;
+  Uptime polled_at_{};
+  /// Those of the last poll_answer().
+  std::optional<std::uint64_t> counted_revision_;
+  Uptime counted_at_{};
+};
+
+/// Polls until the answer is not pending.
 [[nodiscard]] Result<Lockout> query_lockout(const RequestSender& send_request,
                                             const std::vector<Site>& sites,
                                             const LockoutQuery& query = {});
+/// Polls until the answer is final, or until `deadline` has passed and it is not pending.
+[[nodiscard]] Result<Lockout> wait_for_lockout(const RequestSender& send_request,
+                                               const std::vector<Site>& sites,
+                                               const LockoutQuery& query,
+                                               std::chrono::steady_clock::time_point deadline);
 
 /// Returns the pumps and controllers that this pump has heard, or that other pumps have reported.
 [[nodiscard]] Result<std::set<NodeId>> list_heard_ids(const RequestSender& send_request);

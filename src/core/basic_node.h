@@ -77,6 +77,9 @@ class BasicNode : public Node, private NetworkClient {
   void handle_segment(NodeId origin, ByteView segment) final {
     transport_.handle_segment(origin, segment);
   }
+  bool merge_segment(NodeId destination, ByteBuffer<kMaxSegmentBytes>& segment) final {
+    return transport_.merge_segment(destination, segment);
+  }
   void handle_receipt(NodeId origin, const Receipt& receipt) final {
     transport_.handle_receipt(origin, receipt);
   }

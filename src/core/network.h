@@ -100,6 +100,9 @@ class NetworkClient {
   /// long as it has room, and asks again after each other segment.
   virtual bool is_segment_early(ByteView segment) const = 0;
   virtual void handle_segment(NodeId origin, ByteView segment) = 0;
+  /// Shows a segment that the node relays to the pump `destination`. Returns true if the client
+  /// takes over its content. Otherwise `segment` travels on, with any changes.
+  virtual bool merge_segment(NodeId destination, ByteBuffer<kMaxSegmentBytes>& segment) = 0;
   virtual void handle_receipt(NodeId origin, const Receipt& receipt) = 0;
   /// The RevocationLog's state has changed.
   virtual void handle_state_change() = 0;

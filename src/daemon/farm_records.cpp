@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include "crypto/host_crypto.h"
+#include "host/file.h"
 #include "host/site_list.h"
 
 namespace fieldmesh::daemon {
@@ -33,7 +35,14 @@ FarmRecords load_farm_records(const std::filesystem::path& path, const RootPubli
 FarmRecords SiteListWatcher::load_changed_records() {
   const FileVersion version = read_version();
   if (std::exchange(version_, version) == version) return {};
+  revision_ = compute_revision();
   return load_farm_records(path_, root_key_);
+}
+
+std::optional<Bytes<4>> SiteListWatcher::compute_revision() const {
+  const Result<std::string> text = read_file(path_);
+  if (!text) return std::nullopt;
+  return take_prefix<Bytes<4>>(HostCrypto().compute_hash({to_bytes(*text)}));
 }
 
 SiteListWatcher::FileVersion SiteListWatcher::read_version() const {

@@ -18,16 +18,20 @@ class SiteListWatcher {
 
   /// Returns empty records unless the file has changed since the last call, and is usable.
   FarmRecords load_changed_records();
+  /// Returns the first bytes of the hash of the file as it was last loaded, if it was readable.
+  std::optional<Bytes<4>> get_revision() const { return revision_; }
 
  private:
   /// The inode number, the size and the status change time.
   using FileVersion = std::array<std::int64_t, 4>;
 
   FileVersion read_version() const;
+  std::optional<Bytes<4>> compute_revision() const;
 
   std::filesystem::path path_;
   RootPublicKey root_key_;
   FileVersion version_ = read_version();
+  std::optional<Bytes<4>> revision_ = compute_revision();
 };
 
 }  // namespace fieldmesh::daemon

@@ -5,6 +5,7 @@
 #include "daemon/command_methods.h"
 #include "daemon/cursor_range_file.h"
 #include "daemon/farm_records.h"
+#include "daemon/host_reporter.h"
 #include "daemon/restore_handler.h"
 #include "daemon/summary_methods.h"
 #include "station/reading_cursor.h"
@@ -44,6 +45,7 @@ class PumpRole final : public NodeRole {
     restore_.run_timers();
     uptime_.update_record();
     update_listed_pumps();  // The next summary can fail a command that is already queued.
+    host_reporter_.update_status(site_list_.get_revision());
   }
   bool has_detected_restore() const override { return restore_.has_detected_restore(); }
   QuarantineStatus get_quarantine_status() override { return node_.get_quarantine().get_status(); }
@@ -75,9 +77,9 @@ class PumpRole final : public NodeRole {
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
     if (is_batched_method(method)) update_listed_pumps();
     if (method == "controllers") return list_controllers(request);
-    if (method == "summaries") return list_summaries(node_, request);
-    if (method == "summary") return read_summary_page(node_, request);
-    if (method == "heard_devices") return list_heard_devices(request);
+    if (method == "heard_devices") check_heard_devices();
+    if (auto result = execute_summary_method(node_, method, request)) return result;
+    if (method == "report_alarms") return host_reporter_.report_alarms(request);
     if (method == "confirm_restore") return restore_.confirm_restore(request);
     if (method == "cursor_ranges") return list_cursor_ranges(store_.list_cursor_ranges(), request);
     if (method == "prune") return prune_inbox(request);
@@ -122,11 +124,10 @@ class PumpRole final : public NodeRole {
   }
 
   /// The lockout answer must not rest on a part of them.
-  Json list_heard_devices(Request& request) {
+  void check_heard_devices() const {
     if (store_.has_lost_heard_devices())
       throw RequestFailure(kStorageFailure,
                            "the table heard_devices of station.db is damaged; ask another pump");
-    return read_heard_devices(node_, request);
   }
 
   /// Returns the inbox cursor that `through` names. A restore reuses inbox cursors, so one of those
@@ -178,6 +179,7 @@ class PumpRole final : public NodeRole {
   PumpNode node_;
   CommandMethods commands_;
   RestoreHandler restore_;
+  HostReporter host_reporter_{node_, directory_.get_database_path().parent_path()};
 };
 
 }  // namespace

@@ -1,40 +1,57 @@
 #include "daemon/summary_methods.h"
 
-#include "daemon/host_clock.h"
-
 namespace fieldmesh::daemon {
 namespace {
 
 /// Keeps a page within one line of the protocol, and within 2 ms of the node's time.
 constexpr std::size_t kPageEntryCount = 4000;
 
-Json encode_report(const PumpReport& report, Instant now) {
-  const auto encode_age = [now](std::optional<Instant> time) {
-    return time ? Json((now - *time) / 1s) : Json();
-  };
-  return {{"pump", report.pump_id},
-          {"state_digest", report.digest ? Json(encode_hex(*report.digest)) : Json()},
-          {"summary_digest", encode_hex(report.summary.digest)},
-          {"silent_s", encode_age(report.heard_at)},
-          {"unanswered_s", encode_age(report.probed_at)},
-          {"answer_count", report.answer_count},
-          {"has_checked_table", report.has_checked_table}};
+Json encode_uptime(std::optional<Instant> time) {
+  return time ? Json(time->time_since_epoch() / 1ms) : Json();
 }
 
-}  // namespace
+/// `time` is on the clock of the pump of `report`.
+std::int64_t encode_peer_time(const PumpReport& report, WallTime time) {
+  return client::to_microseconds(time + report.clock_offset);
+}
+
+Json encode_report(const PumpReport& report) {
+  return {
+      {"pump", report.pump_id},
+      {"state_digest", report.digest ? Json(encode_hex(*report.digest)) : Json()},
+      {"summary_digest", encode_hex(report.table_digest)},
+      {"state_changed_us",
+       report.state_changed_at ? Json(encode_peer_time(report, *report.state_changed_at)) : Json()},
+      {"heard_ms", encode_uptime(report.heard_at)},
+      {"table_received_ms", encode_uptime(report.table_received_at)},
+      {"challenged_ms", encode_uptime(report.challenged_at)},
+      {"unreachable_ms", encode_uptime(report.unreachable_since)},
+      {"has_listened", report.has_listened},
+      {"has_checked_table", report.has_checked_table}};
+}
 
 Json list_summaries(PumpNode& node, Request& request) {
-  const bool probes_all = request.take_optional<bool>("probe").value_or(false);
+  const auto challenge_time = request.take_optional<std::uint64_t>("challenge_before_ms");
+  const bool is_cached = request.take_optional<bool>("cached").value_or(false);
   request.reject_unknown_fields();
 
   SummaryExchange& exchange = node.get_summary_exchange();
-  exchange.refresh_reports(probes_all ? Duration{} : kPumpProbeInterval);
+  const std::uint64_t uptime_ms = exchange.get_time().time_since_epoch() / 1ms;
+  if (challenge_time)
+    exchange.challenge_pumps(
+        Instant{std::chrono::milliseconds(std::min(*challenge_time, uptime_ms))});
+  if (!is_cached) exchange.get_publisher().refresh_table();
+  exchange.refresh_reports();
   Json pumps = Json::array();
-  for (const PumpReport* report : exchange.list_reports())
-    pumps.push_back(encode_report(*report, exchange.get_time()));
+  for (const PumpReport* report : exchange.list_reports()) pumps.push_back(encode_report(*report));
   const RevocationLog& revocations = node.get_revocation_log();
-  return {{"time_us", client::to_microseconds(get_timestamp())},
+  return {{"time_us", client::to_microseconds(exchange.get_wall_time())},
+          {"uptime_ms", uptime_ms},
+          {"timeout_ms", exchange.get_challenge_timeout() / 1ms},
+          {"silence_ms", kControllerSilenceTime / 1ms},
+          {"revision", exchange.get_revision()},
           {"pump", pumps.front().at("pump")},
+          {"epoch", revocations.get_state().epoch},
           {"state_digest", encode_hex(revocations.get_state().digest)},
           {"may_be_behind", revocations.is_missing_orders() || node.get_quarantine().is_active()},
           {"pumps", pumps}};
@@ -51,7 +68,8 @@ Json read_heard_devices(PumpNode& node, Request& request) {
   for (const NodeId id : heard.list_full_reporters()) full_reporters.push_back(encode_reporter(id));
   Json devices = Json::array();
   auto entry = reporters.lower_bound(first_id);
-  for (; devices.size() < kPageEntryCount && entry != reporters.end(); ++entry) {
+  for (std::size_t count = 0; count < kPageEntryCount && entry != reporters.end();
+       ++count, ++entry) {
     const auto [id, reporter] = *entry;
     if (reporter != id) devices.push_back({id, encode_reporter(reporter)});
   }
@@ -60,34 +78,92 @@ Json read_heard_devices(PumpNode& node, Request& request) {
           {"next", entry == reporters.end() ? Json() : Json(entry->first)}};
 }
 
+/// The pump may have been revoked since it was listed. Its report is then empty.
+const PumpReport& find_pump_report(PumpNode& node, NodeId pump_id) {
+  static const PumpReport empty_report;
+  const auto reports = node.get_summary_exchange().list_reports();
+  const auto report = std::ranges::find(reports, pump_id, &PumpReport::pump_id);
+  return report == reports.end() ? empty_report : **report;
+}
+
+/// Returns the entries of `table` from `first_id` on that fit in a page, and the id after them.
+std::pair<std::span<const TableEntry>, std::optional<NodeId>> select_table_page(
+    const ConfirmationTable& table, NodeId first_id, std::size_t max_count) {
+  const std::span rest(std::ranges::lower_bound(table, first_id, {}, &TableEntry::id), table.end());
+  if (rest.size() <= max_count) return {rest, std::nullopt};
+  return {rest.first(max_count), rest[max_count].id};
+}
+
 Json read_summary_page(PumpNode& node, Request& request) {
-  const auto pump_id = request.take_required<NodeId>("pump");
+  const PumpReport& report = find_pump_report(node, request.take_required<NodeId>("pump"));
   const NodeId first_id = request.take_optional<NodeId>("first").value_or(kNoNode);
   request.reject_unknown_fields();
 
-  const auto reports = node.get_summary_exchange().list_reports();
-  const auto report = std::ranges::find(reports, pump_id, &PumpReport::pump_id);
-  // The pump may have been revoked since it was listed.
-  const Summary empty_summary;
-  const Summary& summary = report == reports.end() ? empty_summary : (*report)->summary;
+  const auto [entries, next_id] = select_table_page(report.controllers, first_id, kPageEntryCount);
   std::vector<std::pair<std::uint32_t, std::uint32_t>> confirmed;
   Json unconfirmed = Json::array();
-  auto entry = summary.controllers.lower_bound(first_id);
-  for (std::size_t count = 0; count < kPageEntryCount && entry != summary.controllers.end();
-       ++count, ++entry) {
-    const std::uint32_t id = to_underlying(entry->first);
-    if (entry->second) {
-      unconfirmed.push_back({id, client::to_microseconds(*entry->second)});
+  for (const TableEntry& entry : entries) {
+    const std::uint32_t id = to_underlying(entry.id);
+    if (!entry.is_confirmed()) {
+      unconfirmed.push_back({id, encode_peer_time(report, entry.get_last_seen_time())});
     } else if (!confirmed.empty() && confirmed.back().second + 1 == id) {
       confirmed.back().second = id;
     } else {
       confirmed.emplace_back(id, id);
     }
   }
-  return {{"summary_digest", encode_hex(summary.digest)},
+  return {{"summary_digest", encode_hex(report.table_digest)},
           {"confirmed", confirmed},
           {"unconfirmed", std::move(unconfirmed)},
-          {"next", entry == summary.controllers.end() ? Json() : Json(entry->first)}};
+          {"next", next_id ? Json(*next_id) : Json()}};
+}
+
+Json read_pump_status(PumpNode& node, Request& request) {
+  const auto pump_id = request.take_required<NodeId>("pump");
+  const NodeId first_id = request.take_optional<NodeId>("first").value_or(kNoNode);
+  request.reject_unknown_fields();
+
+  node.get_summary_exchange().refresh_status(pump_id);
+  const PumpReport& report = find_pump_report(node, pump_id);
+  if (!report.status) return {{"status_ms", nullptr}, {"next", nullptr}};
+  const PumpStatus& status = *report.status;
+  const std::array lists{std::pair("silent_controllers", &status.silent_controllers),
+                         std::pair("open_valves", &status.open_valves),
+                         std::pair("unknown_valves", &status.unknown_valves),
+                         std::pair("low_batteries", &status.low_batteries)};
+  // The page of every list ends at the same id.
+  NodeId end_id{kMaxNodeId + 1};
+  for (const auto& [name, table] : lists) {
+    const auto next_id = select_table_page(*table, first_id, kPageEntryCount / lists.size()).second;
+    end_id = std::min(end_id, next_id.value_or(end_id));
+  }
+  const auto& [revision, alarms] = status.host;
+  Json result{{"status_ms", encode_uptime(report.status_at)},
+              {"site_list_revision", revision ? Json(encode_hex(*revision)) : Json()},
+              {"alarms", alarms ? Json(*alarms) : Json()},
+              {"controller_count", status.controller_count},
+              {"next", end_id > NodeId{kMaxNodeId} ? Json() : Json(end_id)}};
+  for (const auto& [name, table] : lists) {
+    const bool has_times = table == &status.silent_controllers || table == &status.open_valves;
+    Json& entries = result[name] = Json::array();
+    for (const TableEntry& entry : select_table_page(*table, first_id, kPageEntryCount).first) {
+      if (entry.id >= end_id) break;
+      entries.push_back({entry.id, has_times ? encode_peer_time(report, entry.get_last_seen_time())
+                                             : std::int64_t{entry.value}});
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+std::optional<Json> execute_summary_method(PumpNode& node, std::string_view method,
+                                           Request& request) {
+  if (method == "summaries") return list_summaries(node, request);
+  if (method == "summary") return read_summary_page(node, request);
+  if (method == "heard_devices") return read_heard_devices(node, request);
+  if (method == "pump_status") return read_pump_status(node, request);
+  return std::nullopt;
 }
 
 }  // namespace fieldmesh::daemon

@@ -6,9 +6,8 @@
 
 namespace fieldmesh::daemon {
 
-/// Each throws RequestFailure if `request` is invalid.
-Json list_summaries(PumpNode& node, Request& request);
-Json read_heard_devices(PumpNode& node, Request& request);
-Json read_summary_page(PumpNode& node, Request& request);
+/// Returns nullopt if `method` is none of them. Throws RequestFailure if `request` is invalid.
+std::optional<Json> execute_summary_method(PumpNode& node, std::string_view method,
+                                           Request& request);
 
 }  // namespace fieldmesh::daemon

@@ -1,4 +1,5 @@
-fieldmesh_add_library(harness LINK fieldmesh::authority fieldmesh::flash fieldmesh::radio)
+fieldmesh_add_library(harness LINK fieldmesh::authority fieldmesh::client fieldmesh::flash
+                      fieldmesh::radio)
 target_link_libraries(fieldmesh_harness PRIVATE tomlplusplus::tomlplusplus)
 file(GLOB analysis_sources CONFIGURE_DEPENDS check/*.cpp report/*.cpp)
 include(report/report_page.cmake)

@@ -36,6 +36,15 @@ struct NodeUsage {
   std::vector<double> segment_charges;
 };
 
+struct Step;
+
+/// When `pump` gave its final lockout answer to the query that started at `step`.
+struct LockoutAnswer {
+  const Step* step = nullptr;
+  NodeIndex pump = 0;
+  ScenarioTime time{};
+};
+
 struct Measurements {
   /// "sim" or "cluster".
   std::string backend;
@@ -51,6 +60,8 @@ struct Measurements {
   std::array<std::uint64_t, kDropReasonNames.size()> drop_counts{};
   /// Indexed by Attack.
   std::array<std::uint64_t, kAttackNames.size()> attack_attempts{};
+  /// Empty if the back end does not ask the pumps.
+  std::optional<std::vector<LockoutAnswer>> lockout_answers;
   /// From the back end's own checks.
   std::vector<Violation> violations;
   /// Further top-level members of report.json, such as "secrecy" or "medium_lag_s".

@@ -85,7 +85,7 @@ Json build_report(const Evidence& evidence, const TrafficReport& traffic,
   report["violations"] = describe_violations(violations);
   report["violation_counts"] = violations.get_counts();
   report["exemptions"] = describe_exemptions(violations);
-  report["rotations"] = describe_rotations(evidence, traffic, measurements.radio_samples);
+  report["rotations"] = describe_rotations(evidence, traffic, measurements);
   report["readings"] = traffic.describe_totals(TrafficKind::kReading);
   report["commands"] = traffic.describe_totals(TrafficKind::kCommand);
   report["recoveries"] = traffic.describe_recoveries();

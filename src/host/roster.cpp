@@ -36,6 +36,7 @@ enum Column : std::size_t {
   kBlock,
   kSolar,
   kSpare,
+  kOutOfService,
   kGeoPosition
 };
 
@@ -76,6 +77,7 @@ std::span<const TableColumn> get_columns() {
       {{"block", "block name", "irrigation block", "irrigation zone"}},
       {{"solar", "solar panel", "solar powered"}},
       {{"spare", "is spare", "in storage"}},
+      {{"out_of_service"}},
       {{pair.begin(), pair.end()}},
   };
   return columns;
@@ -201,6 +203,8 @@ class RosterParser {
     FIELDMESH_TRY_ASSIGN(entry.block, parse_name(row, kBlock));
     FIELDMESH_TRY_ASSIGN(entry.is_solar, parse_flag(row, kSolar));
     FIELDMESH_TRY_ASSIGN(entry.is_spare, parse_flag(row, kSpare));
+    FIELDMESH_TRY_ASSIGN(entry.is_out_of_service, parse_flag(row, kOutOfService));
+    entry.has_service_column = !table_.headers[kOutOfService].empty();
     entry.has_spare_column = !table_.headers[kSpare].empty();
     entry.has_block_column = !table_.headers[kBlock].empty();
     entry.has_solar_column = !table_.headers[kSolar].empty();

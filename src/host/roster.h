@@ -19,6 +19,7 @@ struct RosterEntry : Site {
   bool has_block_column = false;
   bool has_solar_column = false;
   bool has_spare_column = false;
+  bool has_service_column = false;
 };
 
 /// In file order. Ids are unique, and each controller's pump_id names a pump of the roster.

@@ -71,6 +71,8 @@ struct Site {
   bool is_retired = false;
   /// Pumps only: the standbys in the identities of its controllers. An order can override them.
   std::vector<NodeId> standby_ids;
+  /// The device is switched off or away, so a lockout does not wait for it.
+  bool is_out_of_service = false;
 
   bool operator==(const Site&) const = default;
 };

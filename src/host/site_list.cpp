@@ -70,7 +70,8 @@ Site read_site(const auto& json) {
             .revoked_count_at_issue = json.value("revoked_count", std::uint16_t{0}),
             .former_pump_ids = read_node_ids(json, "former_pump_ids"),
             .is_retired = json.value("retired", false),
-            .standby_ids = read_node_ids(json, "standby_ids")};
+            .standby_ids = read_node_ids(json, "standby_ids"),
+            .is_out_of_service = json.value("out_of_service", false)};
   read_positions(json, site);
   if (json.contains("pump_id")) site.pump_id = convert_node_id(json.at("pump_id"));
   for (const auto& former : list_elements(json, "former_sites")) {
@@ -108,6 +109,7 @@ void to_json(Json& json, const Site& site) {
   if (!site.block.empty()) json["block"] = site.block;
   if (site.is_solar) json["solar"] = true;
   if (site.is_spare) json["spare"] = true;
+  if (site.is_out_of_service) json["out_of_service"] = true;
   if (site.is_retired) json["retired"] = true;
   if (site.revoked_count_at_issue != 0) json["revoked_count"] = site.revoked_count_at_issue;
   for (const FormerSite& former : site.former_sites) {

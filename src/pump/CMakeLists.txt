@@ -1,1 +1,1 @@
-fieldmesh_add_library(pump LINK fieldmesh::core)
+fieldmesh_add_library(pump LINK fieldmesh::core fieldmesh::crypto)

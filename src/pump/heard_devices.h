@@ -8,6 +8,7 @@
 
 #include "core/base/types.h"
 #include "pump/pump_limits.h"
+#include "pump/summary_limits.h"
 
 namespace fieldmesh {
 

@@ -84,11 +84,9 @@ bool LoanTracker::has_returned(NodeId controller, const SummaryExchange& summari
   const bool is_any_lender = is_returned || borrowed_ids_.contains(kNoNode);
   if (returned_ids_.empty() && !is_any_lender) return false;
   return std::ranges::any_of(summaries.list_reports(), [&](const PumpReport* report) {
-    const auto entry = report->summary.controllers.find(controller);
     return report->pump_id != context_.identity.get_id() &&
            (is_any_lender || return_pump_ids_.contains(report->pump_id)) &&
-           report->summary.digest == context_.revocations.get_state().digest &&
-           entry != report->summary.controllers.end() && !entry->second;
+           report->has_own_confirmation(controller, context_.revocations.get_state().digest);
   });
 }
 

@@ -39,17 +39,6 @@ inline constexpr int kMaxClockDriftPpm = 200;
 /// An older clock sample would shorten an expiry by more than 0.72 s.
 inline constexpr Duration kMaxClockSampleAge = 1h;
 
-/// How often a pump compares its summary with the copies of the other pumps.
-inline constexpr Duration kSummaryInterval = 1s;
-/// A summary without a change for this long names only controllers that are off or cut off.
-inline constexpr Duration kSummaryStableTime = 2s;
-/// Even an unstable summary is sent after one reading interval.
-inline constexpr Duration kMaxSummaryDelay = 31s;
-/// The bounds of a summary's retransmission timeout, which the route's round trip is added to.
-inline constexpr Duration kMinSummaryTimeout = 1s;
-inline constexpr Duration kMaxSummaryTimeout = 30s;
-/// Bounds the memory that a stolen pump can take: 250,000 devices, and 65,536 revoked ones.
-inline constexpr std::size_t kMaxSummaryEntryCount = 320'000;
 /// Until a controller's clock has this many samples, an origin that is up to kMaxTransitTime later
 /// than the stored one is put down to queueing, and not to a change of the wall clock.
 inline constexpr unsigned kSettledClockSampleCount = 8;

@@ -168,6 +168,7 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
   record_->is_secondary = true;
   record_->keys = handshake_->response.keys;
   record_->highest_counter = report_counter_ = 0;
+  confirmed_epoch_ = {};
   sender_.start_session(context_.clock.get_time() - handshake_->replied_at);
   valve_.start_session(context_.clock.get_time() - handshake_->replied_at);
   receiver_->start_session();
@@ -176,12 +177,30 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
   return payload;
 }
 
+void PumpSession::handle_state_confirmation(const ConfirmationTag& tag) {
+  // Bounds the chance of a forgery to 2^-36. The controller's next segment still confirms.
+  constexpr unsigned kMaxTagCount = 16;
+  const RevocationState& state = context_.revocations.get_state();
+  if (std::exchange(tag_epoch_, state.epoch) != state.epoch) tag_count_ = 0;
+  if (!has_keys() || record_->state_digest == state.digest || tag_count_ == kMaxTagCount) return;
+  ++tag_count_;
+  if (!is_equal_constant_time(
+          tag, compute_confirmation_tag(context_.crypto, record_->keys, state.digest)))
+    return;
+  record_->epoch = confirmed_epoch_ = state.epoch;
+  record_->state_digest = state.digest;
+  writes_.stage_controller(controller_, *record_);
+}
+
 void PumpSession::record_contact(const UpHeader& header, const RevocationState& state) {
   record_->highest_counter = header.counter;
   record_->last_seen_at = context_.wall_clock.get_wall_time();
   if (!header.is_message()) record_->battery_percent = header.battery_percent;
-  record_->epoch = state.epoch;
-  record_->state_digest = state.digest;
+  // A confirmation may overtake a segment of the previous state.
+  if (state.epoch >= confirmed_epoch_) {
+    record_->epoch = state.epoch;
+    record_->state_digest = state.digest;
+  }
   writes_.stage_controller(controller_, *record_);
   sender_.reset_backoff();
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/transport/session_handshake.h"
+#include "core/transport/state_confirmation.h"
 #include "pump/command_sender.h"
 #include "pump/reading_receiver.h"
 #include "pump/reply_queue.h"
@@ -76,6 +77,8 @@ class PumpSession {
   /// Returns false if `segment` cannot be opened under `state` and should be rejected.
   [[nodiscard]] bool handle_segment(const UpHeader& header, ByteView segment,
                                     const RevocationState& state);
+  /// Records the pump's present state as confirmed if `tag` is valid for it.
+  void handle_state_confirmation(const ConfirmationTag& tag);
   bool has_pending_handshake() const { return handshake_ != nullptr; }
   /// Succeeds if `segment` answers the pending handshake under `state`, which no replay can.
   std::optional<Payload> open_handshake_answer(ByteView segment,
@@ -130,6 +133,11 @@ class PumpSession {
   std::unique_ptr<PingResult> ping_result_;
   /// UpHeader::counter of the latest report.
   std::uint16_t report_counter_ = 0;
+  /// The epoch that a ConfirmationTag has confirmed in this session.
+  Epoch confirmed_epoch_{};
+  /// The tags that were checked in `tag_epoch_`.
+  Epoch tag_epoch_{};
+  unsigned tag_count_ = 0;
   unsigned solicitation_count_ = 0;
   bool is_receipt_due_ = false;
   bool is_request_due_ = false;

@@ -38,7 +38,9 @@ void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
     handle_hello(origin, *hello);
   } else if (get_segment_type(segment) == SegmentType::kPacingRequest) {
     demand_.record_pacing_request();
-  } else if (SummaryExchange::is_summary_segment(segment)) {
+  } else if (get_segment_type(segment) == SegmentType::kStateConfirmations) {
+    handle_confirmation_batch(context_, sessions_, segment);
+  } else if (is_summary_segment(segment)) {
     summaries_.handle_segment(origin, segment);
   }
 }
@@ -55,6 +57,7 @@ void PumpTransport::handle_state_change() {
   for (const auto& [controller, ids] : writes_.discard_revoked_messages())
     sessions_.at(controller).discard_messages(ids);
   commit_commands();
+  summaries_.handle_state_change();
   loans_.update_loans();
   if (context_.revocations.may_have_missed_move(previous_table, kNoNode, kNoNode))
     loans_.record_possible_loan();
@@ -245,10 +248,8 @@ bool PumpTransport::is_reported_elsewhere(NodeId controller) const {
     return false;
   }
   return std::ranges::any_of(summaries_.list_reports(), [&](const PumpReport* report) {
-    const auto entry = report->summary.controllers.find(controller);
     return report->pump_id != own_id && !leads_here(report->pump_id) &&
-           report->summary.digest == context_.revocations.get_state().digest &&
-           entry != report->summary.controllers.end() && !entry->second;
+           report->has_own_confirmation(controller, context_.revocations.get_state().digest);
   });
 }
 
@@ -385,19 +386,6 @@ std::set<NodeId> PumpTransport::list_controller_ids(bool includes_moved) const {
     if (includes_moved || !controller.is_moved_away) ids.insert(controller.id);
   }
   return ids;
-}
-
-ConfirmationTable PumpTransport::build_confirmation_table() const {
-  ConfirmationTable table;
-  for (const ControllerStatus& controller : list_controllers()) {
-    if (controller.is_revoked) continue;
-    // A secondary session is no confirmation here: the LoanTracker of its own pump would take it
-    // for a move.
-    const bool is_confirmed = controller.has_current_key && !controller.is_moved_away;
-    table.emplace_hint(table.end(), controller.id,
-                       is_confirmed ? std::nullopt : std::optional(controller.last_seen_at));
-  }
-  return table;
 }
 
 }  // namespace fieldmesh

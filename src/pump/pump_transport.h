@@ -11,6 +11,7 @@
 #include "pump/pump_session.h"
 #include "pump/quarantine.h"
 #include "pump/summary_exchange.h"
+#include "pump/summary_source.h"
 #include "pump/valve_position.h"
 
 namespace fieldmesh {
@@ -43,6 +44,7 @@ class PumpTransport {
   /// Readings wait in the reorder buffer of their session.
   static bool is_segment_early(ByteView /*segment*/) { return false; }
   void handle_segment(NodeId origin, ByteView segment);
+  static bool merge_segment(NodeId /*destination*/, Segment& /*segment*/) { return false; }
   void handle_receipt(NodeId /*origin*/, const Receipt& /*receipt*/) {}
   void handle_state_change();
 
@@ -140,7 +142,6 @@ class PumpTransport {
   [[nodiscard]] bool screen_segment(NodeId origin, const UpHeader& header, ByteView segment);
   void release_held_segments();
   std::set<NodeId> list_controller_ids(bool includes_moved) const;
-  ConfirmationTable build_confirmation_table() const;
   /// Answers the controllers whose writes are durable. The others get only their handshakes.
   void queue_replies();
 
@@ -153,11 +154,11 @@ class PumpTransport {
       context_, [this](bool includes_moved) { return list_controller_ids(includes_moved); }};
   LoanTracker loans_{context_, store_, writes_};
   InventoryRequester inventories_{context_, [this](NodeId id) { return is_inventory_owed(id); }};
+  std::map<NodeId, PumpSession> sessions_;
   SummaryExchange summaries_{
       context_,
-      [this] { return build_confirmation_table(); },
+      make_summary_source(*this, context_, sessions_),
       {store_.load_heard_devices(), std::bind_front(&GroupCommit::stage_heard_device, &writes_)}};
-  std::map<NodeId, PumpSession> sessions_;
   CommandDispatcher commands_{context_, writes_, sessions_, make_command_policy()};
   std::map<NodeId, NodeId> listed_pumps_;
   std::map<NodeId, NodeId> latest_listed_pumps_;

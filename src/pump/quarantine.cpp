@@ -116,7 +116,6 @@ void Quarantine::run_timers() {
   refresh_state();
   poll_neighbors();
   evaluate_witnesses();
-  if (!is_confirmed_ && summaries_ != nullptr) summaries_->probe_unconfirmed_pumps();
   if (is_active_ && now >= solicit_at_) solicit_controllers(now);
 }
 
@@ -165,8 +164,7 @@ bool Quarantine::lacks_known_revocation() const {
                               [&](NodeId id) { return revocations.is_revoked(id); });
 }
 
-/// The digest may be a replay, but the acknowledgement is not. A pump with the missing order would
-/// not have sent it, because it shares no key with this one.
+/// A summary with `heard_at` was signed during this boot.
 bool Quarantine::has_pump_witness() const {
   return summaries_ != nullptr &&
          std::ranges::any_of(summaries_->list_reports(), [this](const PumpReport* report) {

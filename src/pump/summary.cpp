@@ -1,51 +1,110 @@
 #include "pump/summary.h"
 
+#include "pump/summary_limits.h"
+
 namespace fieldmesh {
 namespace {
 
-using Kind = SummaryChange::Kind;
+/// From the lowest bit of the flags byte.
+constexpr std::array kSummaryFlags{&Summary::is_unconfirmed, &Summary::has_listened,
+                                   &Summary::is_urgent, &Summary::has_table,
+                                   &Summary::is_roll_call};
+constexpr Duration kHoldTimeUnit = 10ms;
 
-void append_change(const SummaryChange& change, std::vector<SummaryChange>& changes) {
-  if (!changes.empty() && change.kind != Kind::kUnconfirmed && changes.back().kind == change.kind &&
-      changes.back().get_end() == to_underlying(change.first_id)) {
-    ++changes.back().id_count;
-  } else {
-    changes.push_back(change);
-  }
+using SummaryWriter = Writer<kMaxSummaryBytes>;
+
+ByteVector build_signed_bytes(const Summary& summary, ByteView fields) {
+  ByteBuffer<kMaxSummaryBytes + 32> message;
+  Writer(message)
+      .write_bytes(to_bytes("fieldmesh summary:"))
+      .write_node_id(summary.pump_id)
+      .write_bytes(encode_integer<6>(summary.version))
+      .write_bytes(fields);
+  return {message.begin(), message.end()};
+}
+
+void write_id_list(SummaryWriter& writer, const std::vector<NodeId>& ids) {
+  writer.write_u8(static_cast<std::uint8_t>(ids.size()));
+  for (const NodeId id : ids) writer.write_node_id(id);
+}
+
+std::vector<NodeId> read_id_list(Reader& reader) {
+  std::vector<NodeId> ids(reader.read_u8());
+  for (NodeId& id : ids) id = reader.read_node_id();
+  return ids;
+}
+
+Signature get_signature(const SignedSummary& summary) {
+  return Reader(ByteView(summary.bytes).last(sizeof(Signature))).read_array<Signature>();
 }
 
 }  // namespace
 
-std::vector<SummaryChange> compute_changes(const ConfirmationTable& base,
-                                           const ConfirmationTable& target) {
-  std::vector<SummaryChange> changes;
-  auto old_entry = base.begin();
-  for (const auto& [id, last_seen_at] : target) {
-    for (; old_entry != base.end() && old_entry->first < id; ++old_entry) {
-      append_change({Kind::kRemoved, old_entry->first}, changes);
-    }
-    const bool is_known = old_entry != base.end() && old_entry->first == id;
-    if (is_known && (old_entry++)->second == last_seen_at) continue;
-    append_change({last_seen_at ? Kind::kUnconfirmed : Kind::kConfirmed, id, 1,
-                   last_seen_at.value_or(WallTime{})},
-                  changes);
-  }
-  for (; old_entry != base.end(); ++old_entry)
-    append_change({Kind::kRemoved, old_entry->first}, changes);
-  return changes;
+SummaryToken SignedSummary::get_token() const {
+  return take_prefix<SummaryToken>(get_signature(*this));
 }
 
-void apply_changes(const std::vector<SummaryChange>& changes, ConfirmationTable& table) {
-  for (const SummaryChange& change : changes) {
-    for (std::uint32_t id = to_underlying(change.first_id); id < change.get_end(); ++id) {
-      if (change.kind == Kind::kRemoved) {
-        table.erase(NodeId{id});
-      } else {
-        table[NodeId{id}] =
-            change.kind == Kind::kConfirmed ? std::nullopt : std::optional(change.last_seen_at);
-      }
-    }
+AttachmentId compute_attachment_id(Crypto& crypto, ByteView content) {
+  return {take_prefix<Bytes<16>>(crypto.compute_hash({to_bytes("fieldmesh attachment:"), content})),
+          static_cast<std::uint32_t>(content.size())};
+}
+
+SignedSummary sign_summary(const DeviceSigner& signer, const Summary& summary) {
+  ByteBuffer<kMaxSummaryBytes> bytes;
+  SummaryWriter writer(bytes);
+  unsigned flags = 0;
+  for (std::size_t bit = 0; bit < kSummaryFlags.size(); ++bit)
+    flags |= (summary.*kSummaryFlags.at(bit) ? 1U : 0U) << bit;
+  writer.write_u32(summary.clock_id)
+      .write_u8(static_cast<std::uint8_t>(flags))
+      .write_bytes(summary.digest);
+  for (const WallTime time : {summary.signed_at, summary.state_changed_at})
+    writer.write_u32(static_cast<std::uint32_t>(time.time_since_epoch() / 1s));
+  for (const AttachmentId& id : {summary.table, summary.status})
+    writer.write_bytes(id.hash).write_u24(id.size);
+  write_id_list(writer, summary.missing_ids);
+  writer.write_u8(summary.challenge_serial);
+  write_id_list(writer, summary.challenged_ids);
+  writer.write_u8(static_cast<std::uint8_t>(summary.echoes.size()));
+  for (const auto& [token, hold_time] : summary.echoes) {
+    writer.write_bytes(token).write_u16(
+        static_cast<std::uint16_t>(std::min<std::int64_t>(hold_time / kHoldTimeUnit, UINT16_MAX)));
   }
+  writer.write_bytes(summary.table_changes);
+  writer.write_bytes(signer.sign_message(build_signed_bytes(summary, bytes)));
+  return {summary, {bytes.begin(), bytes.end()}};
+}
+
+std::optional<SignedSummary> parse_summary(NodeId pump_id, SummaryVersion version, ByteView bytes) {
+  if (bytes.size() < sizeof(Signature) || bytes.size() > kMaxSummaryBytes) return std::nullopt;
+  Reader reader(bytes.first(bytes.size() - sizeof(Signature)));
+  Summary summary{pump_id, version, reader.read_u32()};
+  const unsigned flags = reader.read_u8();
+  for (std::size_t bit = 0; bit < kSummaryFlags.size(); ++bit)
+    summary.*kSummaryFlags.at(bit) = (flags >> bit & 1U) != 0;
+  summary.digest = reader.read_array<StateDigest>();
+  for (WallTime* time : {&summary.signed_at, &summary.state_changed_at})
+    *time = WallTime{std::chrono::seconds{reader.read_u32()}};
+  for (AttachmentId* id : {&summary.table, &summary.status})
+    *id = {reader.read_array<Bytes<16>>(), reader.read_u24()};
+  summary.missing_ids = read_id_list(reader);
+  summary.challenge_serial = reader.read_u8();
+  summary.challenged_ids = read_id_list(reader);
+  summary.echoes.resize(reader.read_u8());
+  for (SummaryEcho& echo : summary.echoes)
+    echo = {reader.read_array<SummaryToken>(), reader.read_u16() * kHoldTimeUnit};
+  const ByteView changes = reader.read_remaining();
+  summary.table_changes.assign(changes.begin(), changes.end());
+  if (!reader.is_valid() || summary.missing_ids.size() > kMaxMissingIdCount ||
+      std::max(summary.table.size, summary.status.size) > kMaxAttachmentBytes)
+    return std::nullopt;
+  return SignedSummary{std::move(summary), {bytes.begin(), bytes.end()}};
+}
+
+bool verify_summary(Crypto& crypto, const VerificationKey& key, const SignedSummary& summary) {
+  const ByteView fields = ByteView(summary.bytes).first(summary.bytes.size() - sizeof(Signature));
+  return crypto.verify_signature(key, build_signed_bytes(summary.summary, fields),
+                                 get_signature(summary));
 }
 
 }  // namespace fieldmesh

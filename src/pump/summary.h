@@ -1,44 +1,91 @@
-// What a pump tells the other pumps about its controllers, and the changes that update a copy.
+// The signed statement that each pump floods to all others. docs/summaries.md has the bytes.
 #pragma once
 
-#include <map>
-#include <optional>
-#include <vector>
-
-#include "core/base/types.h"
-#include "pump/wall_clock.h"
+#include "crypto/device_signature.h"
+#include "pump/confirmation_table.h"
 
 namespace fieldmesh {
 
-/// Every unrevoked controller that a pump has authenticated. The value is empty if the controller
-/// has confirmed the pump's state, and is otherwise the time of its last segment.
-using ConfirmationTable = std::map<NodeId, std::optional<WallTime>>;
-
 /// Any one missing device withholds the answer, so a summary names only the lowest ids.
 inline constexpr std::size_t kMaxMissingIdCount = 16;
+/// A challenge of more pumps is a roll call.
+inline constexpr std::size_t kMaxChallengedIdCount = 16;
+inline constexpr std::size_t kMaxSummaryBytes = 2048;
+
+/// Milliseconds on the monotonic clock of a summary's pump, from an origin above its earlier boots.
+/// 48 bits. Zero means that there is no summary.
+using SummaryVersion = std::uint64_t;
+inline constexpr SummaryVersion kMaxSummaryVersion = (1ULL << 48U) - 1;
+
+/// Names content that is too large for a summary, and that changes less often.
+struct AttachmentId {
+  Bytes<16> hash{};
+  std::uint32_t size = 0;
+
+  auto operator<=>(const AttachmentId&) const = default;
+};
+
+/// The first bytes of a summary's signature, which only its pump can predict.
+using SummaryToken = Bytes<6>;
+
+/// Proves that a summary was signed at least `hold_time` after the one with `token`.
+struct SummaryEcho {
+  SummaryToken token{};
+  Duration hold_time{};
+
+  bool operator==(const SummaryEcho&) const = default;
+};
 
 struct Summary {
+  NodeId pump_id{};
+  SummaryVersion version = 0;
+  /// Random. Versions with equal values are on one clock.
+  std::uint32_t clock_id = 0;
   StateDigest digest{};
-  ConfirmationTable controllers;
-  /// Some of the devices that the pump has heard of, and of which it sees no sign in this state.
+  /// The pump's wall clock, to a second.
+  WallTime signed_at{};
+  /// When the pump stored the state, on that clock. Zero if it does not know.
+  WallTime state_changed_at{};
+  /// Network::is_state_unconfirmed().
+  bool is_unconfirmed = false;
+  /// The pump has run for kControllerSilenceTime, so it has heard every controller that it can.
+  bool has_listened = false;
+  /// An operator waits for it, so it takes every link at once.
+  bool is_urgent = false;
+
+  /// `table_changes` apply to `table`, and the result is for `digest`. Otherwise both are outdated.
+  bool has_table = false;
+  AttachmentId table;
+  ByteVector table_changes;
+  /// A PumpStatus.
+  AttachmentId status;
+  /// Some of the devices that the pump has heard of, and that no summary lists.
   std::vector<NodeId> missing_ids;
+
+  /// Each challenged pump answers each serial once, with an echo.
+  std::uint8_t challenge_serial = 0;
+  bool is_roll_call = false;  // Challenges every pump.
+  std::vector<NodeId> challenged_ids;
+  std::vector<SummaryEcho> echoes;
+
+  bool operator==(const Summary&) const = default;
 };
 
-/// Applies to `id_count` consecutive ids.
-struct SummaryChange {
-  enum class Kind : std::uint8_t { kConfirmed, kUnconfirmed, kRemoved };
+/// A summary as it travels.
+struct SignedSummary {
+  Summary summary;
+  /// The fields after `pump_id` and `version`, and the signature.
+  ByteVector bytes;
 
-  Kind kind{};
-  NodeId first_id{};
-  std::uint32_t id_count = 1;  // Always 1 for kUnconfirmed.
-  WallTime last_seen_at{};     // kUnconfirmed only.
-
-  std::uint32_t get_end() const { return to_underlying(first_id) + id_count; }
+  SummaryToken get_token() const;
 };
 
-/// Returns the changes that turn `base` into `target`, by ascending id.
-std::vector<SummaryChange> compute_changes(const ConfirmationTable& base,
-                                           const ConfirmationTable& target);
-void apply_changes(const std::vector<SummaryChange>& changes, ConfirmationTable& table);
+AttachmentId compute_attachment_id(Crypto& crypto, ByteView content);
+SignedSummary sign_summary(const DeviceSigner& signer, const Summary& summary);
+/// Does not check the signature.
+[[nodiscard]] std::optional<SignedSummary> parse_summary(NodeId pump_id, SummaryVersion version,
+                                                         ByteView bytes);
+[[nodiscard]] bool verify_summary(Crypto& crypto, const VerificationKey& key,
+                                  const SignedSummary& summary);
 
 }  // namespace fieldmesh

@@ -2,136 +2,213 @@
 
 #include <utility>
 
-#include "pump/pump_limits.h"
-
 namespace fieldmesh {
 
-SummaryExchange::SummaryExchange(const PumpContext& context, TableBuilder build_table,
+bool PumpReport::has_own_confirmation(NodeId controller, const StateDigest& state) const {
+  const TableEntry* entry = find_table_entry(controllers, controller);
+  return table_digest == state && entry != nullptr && entry->value == TableEntry::kConfirmed;
+}
+
+SummaryExchange::SummaryExchange(const PumpContext& context, SummarySource source,
                                  HeardDevices heard_devices)
     : context_(context),
-      build_table_(std::move(build_table)),
       heard_devices_(std::move(heard_devices)),
-      own_report_{.pump_id = context.identity.get_id(), .has_checked_table = true} {
+      signer_(context.identity.private_key),
+      overlay_(context, signer_.get_verification_key(), *this),
+      freshness_(context),
+      publisher_(context, std::move(source), signer_, overlay_, freshness_) {
+  own_report_.pump_id = context.identity.get_id();
+  own_report_.has_checked_table = true;
   for (const auto& [id, reporter] : heard_devices_.get_reporters()) {
-    if (id == reporter) get_or_create_peer(id);
+    if (id == reporter && !context_.is_either_revoked(id)) SummaryExchange::handle_pump(id);
   }
-}
-
-SummaryPeer& SummaryExchange::get_or_create_peer(NodeId id) {
-  return peers_.try_emplace(id, context_, heard_devices_, id).first->second;
-}
-
-bool SummaryExchange::is_summary_segment(ByteView segment) {
-  const SegmentType type = get_segment_type(segment);
-  return type == SegmentType::kPumpIntroduction || type == SegmentType::kSummaryUpdate ||
-         type == SegmentType::kSummaryAcknowledgement;
 }
 
 void SummaryExchange::handle_segment(NodeId origin, ByteView segment) {
-  if (origin == own_report_.pump_id) return;
-  get_or_create_peer(origin).handle_segment(segment, [this] {
-    return list_missing_ids({context_.revocations.get_state().digest, build_table_()});
-  });
-  has_new_update_ |= get_segment_type(segment) == SegmentType::kSummaryUpdate;
+  overlay_.handle_segment(origin, segment);
 }
 
-void SummaryExchange::run_timers() {
-  const Instant now = context_.clock.get_time();
-  if (now < publish_at_) return;
-  publish_at_ = now + kSummaryInterval;
-
-  const auto reachable_ids = context_.network.list_reachable_pumps();
-  const auto is_reachable = [&](NodeId id) { return std::ranges::count(reachable_ids, id) != 0; };
-  for (const NodeId id : reachable_ids) get_or_create_peer(id);
-  std::erase_if(peers_, [&](const auto& entry) {
-    return !heard_devices_.contains_pump(entry.first) && !is_reachable(entry.first);
+void SummaryExchange::handle_state_change() {
+  std::erase_if(peers_, [this](const auto& entry) {
+    if (!context_.is_either_revoked(entry.first)) return false;
+    freshness_.remove_pump(entry.first);
+    return has_new_ids_ = true;
   });
-  if (peers_.empty()) return;
+  overlay_.handle_state_change();
+  publisher_.handle_state_change();
+  ++revision_;
+}
 
-  for (const auto& [id, peer] : peers_) {
-    // Once is enough, because the receivers never forget an id.
-    if (!is_reachable(id) && lost_pump_ids_.insert(id).second) has_new_lost_pump_ = true;
+void SummaryExchange::handle_pump(NodeId pump_id) {
+  heard_devices_.add_pump(pump_id);
+  freshness_.add_pump(pump_id);
+  peers_[pump_id].report.pump_id = pump_id;
+  ++revision_;
+}
+
+void SummaryExchange::handle_summary(const SignedSummary& signed_summary) {
+  const Summary& summary = signed_summary.summary;
+  if (summary.pump_id == own_report_.pump_id) return publisher_.skip_version(summary.version);
+  freshness_.handle_summary(signed_summary);
+  Peer& peer = peers_.at(summary.pump_id);
+  PumpReport& report = peer.report;
+  static_cast<PumpContact&>(report) = freshness_.get_contact(summary.pump_id);
+  if (std::exchange(peer.clock_id, summary.clock_id) != summary.clock_id || !report.digest) {
+    peer.has_table_of_boot = false;
+    has_new_ids_ = true;
   }
-  refresh_own_summary();
+  report.digest = summary.digest;
+  report.is_unconfirmed = summary.is_unconfirmed;
+  report.has_listened = summary.has_listened;
+  const Duration age = get_time() - report.heard_at.value_or(get_time());
+  report.clock_offset =
+      get_wall_time() - std::chrono::floor<WallTime::duration>(age) - summary.signed_at;
+  report.state_changed_at = summary.state_changed_at == WallTime{}
+                                ? std::nullopt
+                                : std::optional(summary.state_changed_at);
+  for (const NodeId id : summary.missing_ids) {
+    if (id != own_report_.pump_id) heard_devices_.add_missing_device(id);
+  }
+  apply_table(peer, summary);
+  apply_status(peer, summary);
+  ++revision_;
+}
+
+void SummaryExchange::handle_attachment() {
   for (auto& [id, peer] : peers_) {
-    if (is_reachable(id)) {
-      peer.send_summary(own_report_.summary, now - changed_at_ >= kSummaryStableTime);
-    } else {
-      peer.expedite_retry();  // For when the route returns.
+    const SignedSummary* latest = overlay_.find_summary(id);
+    if (latest == nullptr) continue;
+    apply_table(peer, latest->summary);
+    apply_status(peer, latest->summary);
+  }
+  ++revision_;
+}
+
+void SummaryExchange::handle_link_loss(NodeId /*pump_id*/) { freshness_.start_roll_call(); }
+
+void SummaryExchange::apply_table(Peer& peer, const Summary& summary) {
+  const ByteVector* content = overlay_.get_attachments().find_content(summary.table);
+  if (!summary.has_table || content == nullptr ||
+      std::exchange(peer.table_version, summary.version) == summary.version)
+    return;
+  PumpReport& report = peer.report;
+  if (peer.table != summary.table || peer.table_changes != summary.table_changes) {
+    const auto base = apply_table_changes({}, *content);
+    auto table = base ? apply_table_changes(*base, summary.table_changes) : std::nullopt;
+    if (!table) return;
+    has_new_ids_ |=
+        !std::ranges::equal(*table, report.controllers, {}, &TableEntry::id, &TableEntry::id);
+    for (const TableEntry& entry : *table) {
+      if (entry.id != report.pump_id && entry.id != own_report_.pump_id)
+        heard_devices_.add_controller(entry.id, report.pump_id,
+                                      entry.value == TableEntry::kConfirmed);
     }
+    report.controllers = *std::move(table);
+    peer.table = summary.table;
+    peer.table_changes = summary.table_changes;
   }
+  has_new_ids_ |= !std::exchange(peer.has_table_of_boot, true);
+  if (std::exchange(report.table_digest, summary.digest) != summary.digest || summary.is_urgent)
+    report.table_received_at = get_time();
 }
 
-std::vector<const PumpReport*> SummaryExchange::list_reports() const {
-  std::vector<const PumpReport*> reports{&own_report_};
-  for (const auto& [id, peer] : peers_) {
-    if (heard_devices_.contains_pump(id) && !context_.is_either_revoked(id))
-      reports.push_back(&peer.get_report());
-  }
-  return reports;
+void SummaryExchange::apply_status(Peer& peer, const Summary& summary) {
+  const ByteVector* content = overlay_.get_attachments().find_content(summary.status);
+  if (content == nullptr) return;
+  if (std::exchange(peer.status, summary.status) != summary.status)
+    peer.report.status = parse_pump_status(*content);
+  if (peer.report.heard_at) peer.report.status_at = peer.report.heard_at;
 }
 
-void SummaryExchange::probe_unconfirmed_pumps() {
-  for (auto& [id, peer] : peers_) {
-    if (peer.get_report().is_unconfirmed) peer.request_probe(kPumpProbeInterval);
-  }
+bool SummaryExchange::is_listed(NodeId id) const {
+  return find_table_entry(publisher_.get_table(), id) != nullptr ||
+         std::ranges::any_of(peers_, [id](const auto& entry) { return entry.second.lists_id(id); });
 }
 
-void SummaryExchange::refresh_reports(Duration max_age) {
-  refresh_own_summary();
-  own_report_.heard_at = get_time();
-  for (auto& [id, peer] : peers_) peer.request_probe(max_age);
-  if (max_age == Duration{}) publish_at_ = {};  // The client waits for the answers.
-}
-
-bool SummaryExchange::is_missing(NodeId id, NodeId reporter, const Summary& summary) const {
-  if (const auto peer = peers_.find(reporter); peer != peers_.end()) {
-    const PumpReport& report = peer->second.get_report();
-    if (id == reporter) {
-      return report.digest != summary.digest ||
-             std::ranges::count(context_.network.list_reachable_pumps(), id) == 0;
-    }
-    // After a start, the reporter's table has yet to arrive.
-    if (peer->second.has_controller(id) || report.summary.digest == StateDigest{}) return false;
-  }
-  return !summary.controllers.contains(id) && std::ranges::none_of(peers_, [id](const auto& entry) {
-    return entry.second.has_controller(id);
-  });
-}
-
-std::vector<NodeId> SummaryExchange::list_missing_ids(const Summary& summary) const {
+std::vector<NodeId> SummaryExchange::list_missing_ids() const {
   std::vector<NodeId> ids;
   for (const auto& [id, reporter] : heard_devices_.get_reporters()) {
     if (ids.size() == kMaxMissingIdCount) break;
-    if (is_missing(id, reporter, summary) && !context_.revocations.is_revoked(id))
-      ids.push_back(id);
+    if (const auto entry = peers_.find(reporter); entry != peers_.end()) {
+      const Peer& peer = entry->second;
+      const bool has_summary = peer.report.digest.has_value();
+      // The overlay passes on every pump that has a summary. Without one, the reporter itself is
+      // missing, which withholds the answer until its table can be compared.
+      if (id == reporter ? has_summary : !has_summary || peer.lists_id(id)) continue;
+    }
+    if (!is_listed(id) && !context_.revocations.is_revoked(id)) ids.push_back(id);
   }
   return ids;
 }
 
-void SummaryExchange::refresh_own_summary() {
-  std::erase_if(peers_,
-                [this](const auto& entry) { return context_.is_either_revoked(entry.first); });
-  Summary summary{context_.revocations.get_state().digest, build_table_()};
-  const Summary& previous = own_report_.summary;
-  const bool is_changed = std::exchange(has_new_lost_pump_, false) ||
-                          summary.digest != previous.digest ||
-                          summary.controllers != previous.controllers;
-  if (!std::exchange(has_new_update_, false) && !is_changed) return;
-  summary.missing_ids = list_missing_ids(summary);
-  // The receivers never forget an id, and a pump that has left this state since is in contact.
-  const auto needs_update = [&](NodeId id) {
-    return !heard_devices_.contains_pump(id) &&
-           !std::ranges::binary_search(previous.missing_ids, id);
-  };
-  if (!is_changed && std::ranges::none_of(summary.missing_ids, needs_update)) return;
-  const bool is_new_state = std::exchange(own_report_.digest, summary.digest) != summary.digest;
-  own_report_.summary = std::move(summary);
-  changed_at_ = context_.clock.get_time();
+void SummaryExchange::update_contacts() {
+  freshness_.run_timers();
+  const Instant overdue_before = get_time() - 2 * freshness_.get_timeout();
   for (auto& [id, peer] : peers_) {
-    peer.mark_outdated();
-    if (is_new_state) peer.expedite_retry();
+    const PumpContact& contact = freshness_.get_contact(id);
+    if (contact.unreachable_since != peer.report.unreachable_since) {
+      ++revision_;
+      if (contact.unreachable_since) overlay_.open_direct_link(id);
+    }
+    static_cast<PumpContact&>(peer.report) = contact;
+    const bool is_overdue = contact.challenged_at && contact.challenged_at < overdue_before;
+    if (is_overdue && !contact.unreachable_since) overlay_.open_direct_link(id);
   }
 }
+
+void SummaryExchange::run_timers() {
+  const bool is_check_due = !peers_.empty() && get_time() >= check_at_;
+  if (is_check_due) {
+    check_at_ = get_time() + kSummaryInterval;
+    update_contacts();
+    const std::size_t own_id_count = publisher_.get_table().size();
+    has_new_ids_ |= std::exchange(own_id_count_, own_id_count) != own_id_count;
+  }
+  // An echo tells its pump that the missing ids take its table into account.
+  if (has_new_ids_ && (freshness_.is_summary_due() || is_check_due)) {
+    has_new_ids_ = false;
+    publisher_.set_missing_ids(list_missing_ids());
+  }
+  publisher_.run_timers(static_cast<int>(peers_.size()) + 1);
+  overlay_.run_timers();
+}
+
+Instant SummaryExchange::get_deadline() const {
+  return std::min(overlay_.get_deadline(), publisher_.get_deadline());
+}
+
+std::vector<const PumpReport*> SummaryExchange::list_reports() const {
+  std::vector<const PumpReport*> reports{&own_report_};
+  for (const auto& [id, peer] : peers_) reports.push_back(&peer.report);
+  return reports;
+}
+
+void SummaryExchange::refresh_status(NodeId pump_id) {
+  if (pump_id != own_report_.pump_id) return;
+  own_report_.status = publisher_.build_status();
+  own_report_.status_at = get_time();
+}
+
+void SummaryExchange::refresh_reports() {
+  own_report_.table_digest = publisher_.get_table_digest();
+  own_report_.digest = context_.revocations.get_state().digest;
+  own_report_.controllers = publisher_.get_table();
+  own_report_.heard_at = get_time();
+  own_report_.state_changed_at = publisher_.get_state_time();
+  own_report_.has_listened = publisher_.has_listened();
+  for (auto& [id, peer] : peers_) {
+    static_cast<PumpContact&>(peer.report) = freshness_.get_contact(id);
+    const SignedSummary* latest = overlay_.find_summary(id);
+    if (latest == nullptr) continue;
+    const std::vector<NodeId>& missing_ids = latest->summary.missing_ids;
+    // Once an id of a full list has returned, that pump names the next one.
+    peer.report.has_checked_table =
+        peer.report.heard_at &&
+        (missing_ids.size() < kMaxMissingIdCount ||
+         std::ranges::none_of(missing_ids, [this](NodeId missing) { return is_listed(missing); }));
+  }
+}
+
+void SummaryExchange::challenge_pumps(Instant time) { freshness_.challenge_pumps(time); }
 
 }  // namespace fieldmesh

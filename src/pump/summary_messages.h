@@ -1,5 +1,7 @@
-// The segments between two pumps. docs/lockout.md has the bytes.
+// The segments on a link between two pumps. docs/summaries.md has the bytes.
 #pragma once
+
+#include <variant>
 
 #include "core/identity/identity.h"
 #include "core/transport/segment.h"
@@ -7,65 +9,89 @@
 
 namespace fieldmesh {
 
-/// Needs no tag, because the root has signed the certificate.
+/// The keys of any pump. It needs no tag, because the root has signed the certificate.
 struct PumpIntroduction {
   bool is_request = false;  // The sender lacks the receiver's certificate.
   Certificate certificate;
-};
-
-struct SummaryUpdateId {
-  std::uint64_t boot_id = 0;  // Random for each start of the update's sender.
-  std::uint32_t serial = 0;
-
-  bool operator==(const SummaryUpdateId&) const = default;
-};
-
-struct SummaryUpdate {
-  SummaryUpdateId id;
-  /// The changes apply to an empty table, and not to the result of the previous update.
-  bool is_reset = false;
-  /// The result is the sender's whole table for `digest`.
-  bool is_complete = false;
-  StateDigest digest{};
-  std::vector<SummaryChange> changes;
-  std::vector<NodeId> missing_ids;  // As in Summary.
-};
-
-struct SummaryAcknowledgement {
-  SummaryUpdateId id;
-  bool is_applied = false;  // False if the receiver lacks the previous update.
-  /// As in Summary, given that update. Only for a complete one.
-  std::vector<NodeId> missing_ids;
-  /// Network::is_state_unconfirmed() at its sender.
-  bool is_unconfirmed = false;
+  VerificationKey verification_key{};
 };
 
 Segment encode_introduction(const PumpIntroduction& introduction);
 [[nodiscard]] std::optional<PumpIntroduction> parse_introduction(ByteView segment);
 
-/// Returns how many of the first changes of `update` fit in one segment.
-std::size_t count_fitting_changes(const SummaryUpdate& update);
+/// Less the type, the link id and the tag.
+inline constexpr std::size_t kMaxLinkBodyBytes = kMaxSegmentBytes - 1 - 4 - kTagBytes;
 
-/// Encodes and authenticates the segments between this pump and one other. Its keys are static, and
-/// only ever key a MAC, so no restart or restored disk can repeat a nonce.
+struct SummaryFragment {
+  static constexpr std::size_t kMaxContentBytes = kMaxLinkBodyBytes - 10;
+
+  NodeId pump_id{};
+  SummaryVersion version = 0;
+  std::uint8_t index = 0;
+  std::uint8_t count = 0;
+  ByteBuffer<kMaxContentBytes> content;
+};
+
+/// How the sender has selected the link. A link lasts while either end selects it.
+enum class LinkRole : std::uint8_t {
+  kNone,
+  kBackup,   // Takes a summary only if it is urgent, or if the peer has not got it elsewhere.
+  kPrimary,  // The primary links form a spanning tree.
+};
+
+/// The summaries that the sender holds. It is the acknowledgement and the keepalive.
+struct VersionList {
+  static constexpr std::size_t kMaxCount = (kMaxLinkBodyBytes - 1) / 9;
+
+  LinkRole role{};
+  std::vector<std::pair<NodeId, SummaryVersion>> versions;
+};
+
+/// The first bytes of AttachmentId::hash.
+using AttachmentKey = Bytes<8>;
+
+/// Asks for all chunks from `first_index` on. An index past the end cancels the request.
+struct AttachmentRequest {
+  AttachmentKey key{};
+  std::uint16_t first_index = 0;
+};
+
+struct AttachmentChunk {
+  static constexpr std::size_t kMaxContentBytes = kMaxLinkBodyBytes - 10;
+
+  AttachmentKey key{};
+  std::uint16_t index = 0;
+  ByteBuffer<kMaxContentBytes> content;
+};
+
+struct LinkMessage {
+  using Body = std::variant<SummaryFragment, VersionList, AttachmentRequest, AttachmentChunk>;
+
+  /// Random for each link that the sender creates, so a change means that it has lost its state.
+  std::uint32_t link_id = 0;
+  Body body;
+};
+
+bool is_summary_segment(ByteView segment);
+/// Without the tag.
+Segment encode_link_message(const LinkMessage& message);
+[[nodiscard]] std::optional<LinkMessage> parse_link_message(ByteView bytes);
+
+/// Authenticates the segments between this pump and one other. Its keys are static, and only ever
+/// key a MAC, so no restart or restored disk can repeat a nonce.
 class SummaryCodec {
  public:
-  /// Returns nullopt unless the root has certified `peer` as a pump.
+  /// `peer` is verified. Returns nullopt if its key has low order.
   static std::optional<SummaryCodec> create_codec(Crypto& crypto, const Identity& identity,
                                                   const Certificate& peer);
 
-  /// Times travel as ages, so each pump passes its own clock as `now`.
-  Segment seal_update(const SummaryUpdate& update, WallTime now) const;
-  [[nodiscard]] std::optional<SummaryUpdate> open_update(ByteView segment, WallTime now) const;
-  Segment seal_acknowledgement(const SummaryAcknowledgement& acknowledgement) const;
-  [[nodiscard]] std::optional<SummaryAcknowledgement> open_acknowledgement(ByteView segment) const;
+  Segment seal_message(const LinkMessage& message) const;
+  [[nodiscard]] std::optional<LinkMessage> open_message(ByteView segment) const;
 
  private:
   explicit SummaryCodec(Crypto& crypto) : crypto_(&crypto) {}
 
-  void append_tag(Segment& segment) const;
-  /// Returns the bytes between the type and the tag, or none if the tag is wrong.
-  ByteView verify_tag(ByteView segment) const;
+  Bytes<kTagBytes> compute_tag(const Secret<32>& key, ByteView content) const;
 
   Crypto* crypto_;
   Secret<32> send_key_;

@@ -9,7 +9,7 @@ from local_mesh import PUMP
 
 
 class OlderDaemonHandler(StreamRequestHandler):
-    """Forwards a connection to the daemon, without a field of `summaries` that 0.2.0 lacks."""
+    """Forwards a connection to the daemon, without a field of `summaries` that 0.3.0 lacks."""
 
     def handle(self):
         with socket.socket(socket.AF_UNIX) as connection:
@@ -18,7 +18,7 @@ class OlderDaemonHandler(StreamRequestHandler):
             self.wfile.write(replies.readline())
             for request in self.rfile:
                 connection.sendall(request)
-                self.wfile.write(replies.readline().replace(b"has_checked_table", b"unused"))
+                self.wfile.write(replies.readline().replace(b"uptime_ms", b"unused"))
 
 
 def test_number_with_a_leading_zero_is_decimal(station, run_on_node):

@@ -91,7 +91,9 @@ class FakeNetwork final : public Network {
   bool is_reachable(NodeId destination) const override {
     return path_.settings.is_reachable && !path_.unreachable_ids.contains(destination);
   }
-  std::uint32_t get_route_cost(NodeId /*pump*/) const override { return path_.settings.route_cost; }
+  std::uint32_t get_route_cost(NodeId pump) const override {
+    return route_costs.contains(pump) ? route_costs.at(pump) : path_.settings.route_cost;
+  }
   void require_route(NodeId pump) override { required_pump_ids.insert(pump); }
   BootTag get_boot_tag(NodeId pump) const override { return path_.boot_tags[pump]; }
   LinkReport get_uplink(NodeId /*pump*/) const override { return path_.settings.uplink; }
@@ -127,6 +129,8 @@ class FakeNetwork final : public Network {
   }
 
   StaticVector<NodeId, kRouteCapacity> other_pump_ids;
+  /// Override PathSettings::route_cost.
+  std::map<NodeId, std::uint32_t> route_costs;
   std::set<NodeId> required_pump_ids;
 
  private:

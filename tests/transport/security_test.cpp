@@ -171,12 +171,18 @@ TEST_F(SecurityTest, PumpLearnsOfTheAdoptionFromOrdinaryTraffic) {
   EXPECT_FALSE(pump.transport->list_controllers().at(0).has_current_key);
   EXPECT_EQ(pump.transport->list_controllers().at(0).epoch, Epoch{0});
 
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kStateConfirmations) ||
+           datagram.has_type(SegmentType::kPingReply);
+  };
   controller.apply_order(order);
   controller.send_messages(1);
   run_for(2s);
   EXPECT_TRUE(pump.transport->list_controllers().at(0).has_current_key);
   EXPECT_EQ(pump.transport->list_controllers().at(0).epoch, Epoch{1});
-  EXPECT_THAT(path.history, SizeIs(4));
+  EXPECT_EQ(path.count_segments(SegmentType::kStateConfirmations), 1U);
+  EXPECT_EQ(path.count_segments(SegmentType::kPingReply), 1U);
+  EXPECT_THAT(path.history, SizeIs(7));  // Those two, the ping, and the readings with receipts.
 }
 
 TEST_F(SecurityTest, ReadingSealedUnderAStateThatThePumpSkipsIsSentAgainAtOnce) {

@@ -1,4 +1,4 @@
-// Two pumps that exchange summaries over a faulty path.
+// Pumps that exchange summaries over faulty paths.
 #include "pump/summary_exchange.h"
 
 #include "transport/testbed.h"
@@ -6,28 +6,40 @@
 namespace fieldmesh::test {
 namespace {
 
-constexpr NodeId kOtherPumpId{2};
-constexpr std::uint32_t kControllerCount = 3333;
-
-struct TestPump {
-  TestPump(TestEnvironment& environment, NodeId id, NodeId peer_id, Role role = Role::kPump)
+struct SummaryPump {
+  SummaryPump(TestEnvironment& environment, NodeId id, Role role = Role::kPump)
       : identity(environment.authority.issue_identity(environment, id, role,
-                                                      role == Role::kPump ? kNoNode : peer_id)),
+                                                      role == Role::kPump ? kNoNode : kPumpId)),
         revocations(flash, environment.crypto, identity.root_key, observer),
         network(environment.path, id),
         demand(environment, network),
         context({environment, environment, environment.crypto, identity, revocations, network,
                  observer},
                 environment, demand) {
-    network.other_pump_ids.push_back(peer_id);
     restart_exchange();
   }
 
   void restart_exchange() {
+    const auto build_table = [this] {
+      ConfirmationTable entries;
+      for (const auto& [id, value] : table) entries.push_back({id, value});
+      return entries;
+    };
     exchange.emplace(
-        context, [this] { return table; },
+        context,
+        SummarySource{build_table,
+                      [this](NodeId id) { return table[id] == TableEntry::kConfirmed; },
+                      [](NodeId /*id*/) { return true; }, [this] { return status; }},
         HeardDevices(stored_devices,
                      [this](NodeId id, NodeId reporter) { stored_devices[id] = reporter; }));
+  }
+  /// Returns an empty report if the pump has none.
+  PumpReport get_report(NodeId pump_id) {
+    exchange->refresh_reports();
+    for (const PumpReport* report : exchange->list_reports()) {
+      if (report->pump_id == pump_id) return *report;
+    }
+    return {};
   }
 
   struct : Observer {
@@ -38,136 +50,287 @@ struct TestPump {
   FakeNetwork network;
   DemandMeter demand;
   PumpContext context;
-  ConfirmationTable table;
+  std::map<NodeId, std::uint32_t> table;
+  PumpStatus status;
   HeardDeviceMap stored_devices;
   std::optional<SummaryExchange> exchange;
+  bool is_running = true;
 };
-
-std::set<NodeId> list_confirmed_ids(const ConfirmationTable& table) {
-  std::set<NodeId> ids;
-  for (const auto& [id, last_seen_at] : table) {
-    if (!last_seen_at) ids.insert(id);
-  }
-  return ids;
-}
 
 /// The parameter is the seed.
 class SummaryExchangeTest : public testing::TestWithParam<std::uint64_t> {
  protected:
-  /// The ids are scattered among those of 11 other pumps.
-  SummaryExchangeTest() {
-    while (sender.table.size() < kControllerCount)
-      sender.table[static_cast<NodeId>(100 + environment.random() % 40'000)];
+  /// The pumps stand in a row. Each has routes to the next two on either side, and to the
+  /// landmarks.
+  void create_pumps(std::uint32_t pump_count, std::size_t controller_count) {
+    for (std::uint32_t id = 1; id <= pump_count; ++id) {
+      SummaryPump& pump = pumps.try_emplace(NodeId{id}, environment, NodeId{id}).first->second;
+      for (std::uint32_t other = 1; other <= pump_count; ++other) {
+        if (other == id || (other > 2 && (other + 2 < id || other > id + 2))) continue;
+        pump.network.other_pump_ids.push_back(NodeId{other});
+        pump.network.route_costs[NodeId{other}] = std::max(id, other) - std::min(id, other);
+      }
+      while (pump.table.size() < controller_count)
+        pump.table[static_cast<NodeId>(1000 + environment.random() % 3'000 * 128 + id)];
+    }
   }
+  SummaryPump& get_pump(std::uint32_t id) { return pumps.at(NodeId{id}); }
 
   void run_for(Duration duration) {
     auto& in_flight = environment.path.in_flight;
     for (const Instant end = environment.now + duration; environment.now < end;
-         environment.now += 250ms) {
-      while (!in_flight.empty() && in_flight.begin()->first <= environment.now) {
+         environment.now += 25ms) {
+      while (!in_flight.empty() && in_flight.begin()->first <= environment.now)
         deliver_datagram(in_flight.extract(in_flight.begin()).mapped());
+      for (auto& [id, pump] : pumps) {
+        if (pump.is_running) pump.exchange->run_timers();
       }
-      sender.exchange->run_timers();
-      receiver.exchange->run_timers();
     }
   }
   void deliver_datagram(const Datagram& datagram) {
-    TestPump& pump = datagram.destination == kPumpId ? sender : receiver;
-    pump.exchange->handle_segment(datagram.origin, datagram.bytes);
+    const auto pump = pumps.find(datagram.destination);
+    if (pump != pumps.end() && pump->second.is_running)
+      pump->second.exchange->handle_segment(datagram.origin, datagram.bytes);
   }
-  /// Gives the sender a new state, which all but `silent_count` controllers confirm within 30 s.
-  /// Expects that the receiver never counts a controller too early.
+  void revoke_device(NodeId id) {
+    const auto order = environment.authority.sign_revocation(std::array{id});
+    for (auto& [pump_id, pump] : pumps) {
+      ASSERT_TRUE(pump.revocations.add_order(order->bytes));
+      for (auto& [controller, value] : pump.table)
+        value = TableEntry::make_unconfirmed(controller, environment.get_wall_time()).value;
+      pump.exchange->handle_state_change();
+    }
+  }
+  /// Gives the pumps a new state, which all but `silent_count` controllers of each confirm within
+  /// 2 s. Expects that no pump counts a controller too early.
   void run_rotation(std::size_t silent_count) {
-    const std::array ids{NodeId{50'000 + sender.revocations.get_state().revoked_count}};
-    ASSERT_TRUE(sender.revocations.add_order(environment.authority.sign_revocation(ids)->bytes));
-    std::vector<NodeId> pending_ids;
-    for (auto& [id, last_seen_at] : sender.table) {
-      last_seen_at = environment.get_wall_time();
-      pending_ids.push_back(id);
-    }
-    std::ranges::shuffle(pending_ids, environment.random);
-    for (std::size_t second = 0; second < 30; ++second) {
-      run_for(1s);
+    revoke_device(NodeId{900'000 + get_pump(1).revocations.get_state().revoked_count});
+    for (std::size_t step = 0; step < 4; ++step) {
+      run_for(500ms);
       expect_no_false_confirmation();
-      for (std::size_t index = silent_count + second; index < pending_ids.size(); index += 30)
-        sender.table[pending_ids[index]].reset();
+      for (auto& [id, pump] : pumps) {
+        for (std::size_t index = 0; auto& [controller, value] : pump.table) {
+          if (index >= silent_count && index % 4 == step) value = TableEntry::kConfirmed;
+          ++index;
+        }
+      }
     }
   }
-  const Summary& get_copy() const { return receiver.exchange->list_reports().back()->summary; }
-  bool has_current_digest() const {
-    return get_copy().digest == sender.revocations.get_state().digest;
+  bool is_copy_current(SummaryPump& holder, SummaryPump& source) {
+    const PumpReport report = holder.get_report(source.identity.get_id());
+    return report.table_digest == source.revocations.get_state().digest &&
+           std::ranges::equal(report.controllers, source.table,
+                              [](TableEntry entry, auto expected) {
+                                return entry == TableEntry{expected.first, expected.second};
+                              });
   }
-  bool is_copy_current() const {
-    return has_current_digest() && get_copy().controllers.size() == sender.table.size() &&
-           list_confirmed_ids(get_copy().controllers) == list_confirmed_ids(sender.table);
+  std::size_t count_outdated_copies() {
+    std::size_t count = 0;
+    for (auto& [holder_id, holder] : pumps) {
+      for (auto& [source_id, source] : pumps) {
+        if (holder.is_running && source.is_running && holder_id != source_id)
+          count += is_copy_current(holder, source) ? 0 : 1;
+      }
+    }
+    return count;
   }
-  void expect_no_false_confirmation() const {
-    EXPECT_TRUE(!has_current_digest() ||
-                std::ranges::includes(list_confirmed_ids(sender.table),
-                                      list_confirmed_ids(get_copy().controllers)));
+  void expect_no_false_confirmation() {
+    const PumpReport report = get_pump(2).get_report(kPumpId);
+    if (report.table_digest != get_pump(1).revocations.get_state().digest) return;
+    for (const TableEntry& entry : report.controllers) {
+      ASSERT_TRUE(!entry.is_confirmed() || get_pump(1).table.at(entry.id) == entry.value);
+    }
+  }
+  /// Passes `summary` from `sender` to `receiver` with a valid tag, as a stolen pump can.
+  void send_summary(SummaryPump& sender, SummaryPump& receiver, const SignedSummary& summary) {
+    const auto codec = SummaryCodec::create_codec(environment.crypto, sender.identity,
+                                                  receiver.identity.certificate);
+    SummaryFragment fragment{summary.summary.pump_id, summary.summary.version, 0, 1};
+    fragment.content.assign(summary.bytes);
+    receiver.exchange->handle_segment(sender.identity.get_id(), codec->seal_message({1, fragment}));
+  }
+  std::size_t count_segments(SegmentType type) const {
+    return environment.path.count_segments(type);
   }
 
   TestEnvironment environment{GetParam()};
-  TestPump sender{environment, kPumpId, kOtherPumpId};
-  TestPump receiver{environment, kOtherPumpId, kPumpId};
+  std::map<NodeId, SummaryPump> pumps;
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SummaryExchangeTest, testing::Values(1, 2, 3));
 
-TEST_P(SummaryExchangeTest, RotationTakesTwoUpdatesAndASteadyStateNone) {
-  run_for(100s);
-  ASSERT_TRUE(is_copy_current());
+using LargeOverlayTest = SummaryExchangeTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeOverlayTest, testing::Values(1));
+
+TEST_P(LargeOverlayTest, AllPumpsExchangeSummariesOverFewLinks) {
+  environment.path.settings.latency = 10ms;
+  create_pumps(kMaxPumpCount, 2);
+  run_for(150s);
   environment.path.history.clear();
-  run_for(200s);
-  EXPECT_THAT(environment.path.history, testing::IsEmpty());
-
   run_rotation(0);
-  run_for(2s);
-  EXPECT_TRUE(is_copy_current());
-  EXPECT_EQ(environment.path.count_segments(SegmentType::kSummaryUpdate), 2U);
+  run_for(15s);
+  EXPECT_EQ(count_outdated_copies(), 0U);
+  std::set<std::pair<NodeId, NodeId>> links;
+  for (const Datagram& datagram : environment.path.history)
+    links.insert(std::minmax(datagram.origin, datagram.destination));
+  EXPECT_LE(links.size(), 3 * kMaxPumpCount);
 }
 
-TEST_P(SummaryExchangeTest, OnlyAFreshAcknowledgementProvesContact) {
-  run_for(100s);
-  const PumpReport& report = *receiver.exchange->list_reports().back();
-  receiver.exchange->refresh_reports();
-  run_for(2s);
-  const std::optional<Instant> heard_at = report.heard_at;
-  EXPECT_GE(heard_at, environment.now - 2s);
+TEST_P(SummaryExchangeTest, RotationTakesOneSegmentFromEachPump) {
+  create_pumps(2, 2000);
+  run_for(85s);
+  ASSERT_EQ(count_outdated_copies(), 0U);
+  environment.path.history.clear();
+  run_rotation(0);
+  run_for(200ms);
+  EXPECT_EQ(count_outdated_copies(), 0U);
+  run_for(10s);
+  EXPECT_EQ(count_segments(SegmentType::kSummaryFragment), 2U);
+  EXPECT_EQ(count_segments(SegmentType::kAttachmentChunk), 0U);
+  // No round trip was needed to show that the summary is new.
+  EXPECT_GE(get_pump(2).get_report(kPumpId).heard_at, environment.now - 12s);
+}
 
-  const std::vector<Datagram> history = environment.path.history;
+TEST_P(SummaryExchangeTest, WithheldSummaryDoesNotLookFresh) {
+  create_pumps(2, 1);
+  run_for(100s);
+  environment.path.history.clear();
   environment.path.settings.loss_probability = 1;  // The route remains.
-  run_for(100s);
-  receiver.exchange->refresh_reports();
-  run_for(2s);
-  for (const Datagram& datagram : history) deliver_datagram(datagram);
-  EXPECT_EQ(report.heard_at, heard_at);
+  run_rotation(0);
+  run_for(1s);
+  const Instant signed_before = environment.now;
+  const std::vector<Datagram> withheld = environment.path.history;
+  run_for(30s);
+  get_pump(2).exchange->challenge_pumps(environment.now);
+  run_for(1s);
+
+  for (const Datagram& datagram : withheld) deliver_datagram(datagram);
+  const PumpReport report = get_pump(2).get_report(kPumpId);
+  EXPECT_EQ(report.digest, get_pump(1).revocations.get_state().digest);
+  EXPECT_LE(report.heard_at, signed_before);
+  EXPECT_TRUE(report.challenged_at);
+
+  get_pump(2).restart_exchange();
+  for (const Datagram& datagram : environment.path.history) deliver_datagram(datagram);
+  EXPECT_FALSE(get_pump(2).get_report(kPumpId).heard_at);
 }
 
-TEST_P(SummaryExchangeTest, EverySilentControllerIsNamedWithItsLastContact) {
+TEST_P(SummaryExchangeTest, ChallengeIsAnsweredAcrossTheOverlay) {
+  create_pumps(8, 1);
+  run_for(100s);
+  const Instant asked_at = environment.now;
+  get_pump(8).exchange->challenge_pumps(asked_at);
+  run_for(2s);
+  for (std::uint32_t id = 1; id < 8; ++id)
+    EXPECT_GE(get_pump(8).get_report(NodeId{id}).heard_at, asked_at) << "pump " << id;
+}
+
+TEST_P(SummaryExchangeTest, StolenPumpCannotForgeAnothersSummary) {
+  create_pumps(3, 1);
+  run_for(20s);
+  const Summary forgery{.pump_id = kPumpId, .version = kMaxSummaryVersion, .digest = {7}};
+  send_summary(get_pump(3), get_pump(2),
+               sign_summary(DeviceSigner(get_pump(3).identity.private_key), forgery));
+  EXPECT_NE(get_pump(2).get_report(kPumpId).digest, forgery.digest);
+  send_summary(get_pump(3), get_pump(2),
+               sign_summary(DeviceSigner(get_pump(1).identity.private_key), forgery));
+  EXPECT_EQ(get_pump(2).get_report(kPumpId).digest, forgery.digest);
+}
+
+TEST_P(SummaryExchangeTest, IntroductionNeedsAPumpsCertificateAndItsOwnKey) {
+  create_pumps(2, 1);
+  const SummaryPump controller(environment, NodeId{3}, Role::kController);
+  const SummaryPump spare(environment, NodeId{4});
+  const auto introduce = [&](const Identity& certified, const Identity& signing) {
+    const VerificationKey key = DeviceSigner(signing.private_key).get_verification_key();
+    get_pump(2).exchange->handle_segment(kPumpId,
+                                         encode_introduction({false, certified.certificate, key}));
+    return get_pump(2).exchange->list_reports().size();
+  };
+  EXPECT_EQ(introduce(controller.identity, controller.identity), 1U);
+  EXPECT_EQ(introduce(spare.identity, controller.identity), 1U);
+  EXPECT_EQ(introduce(spare.identity, spare.identity), 2U);
+  revoke_device(NodeId{4});
+  EXPECT_EQ(introduce(spare.identity, spare.identity), 1U);
+}
+
+/// The stolen pumps answer their links but pass nothing on.
+TEST_P(SummaryExchangeTest, StolenPumpsCannotSuppressASummary) {
+  create_pumps(9, 1);
+  run_for(100s);
+  std::set<NodeId> stolen_ids;
+  environment.path.settings.drop_filter = [&](const Datagram& datagram) {
+    return stolen_ids.contains(datagram.origin) && datagram.has_type(SegmentType::kSummaryFragment);
+  };
+  stolen_ids = {NodeId{5}};
+  run_rotation(0);
+  run_for(1s);
+  EXPECT_TRUE(is_copy_current(get_pump(1), get_pump(9)));
+
+  // These two are every link between the ends of the row.
+  stolen_ids = {NodeId{5}, NodeId{6}};
+  run_rotation(0);
+  run_for(1s);
+  ASSERT_FALSE(is_copy_current(get_pump(3), get_pump(9)));
+  run_for(600s);
+  EXPECT_TRUE(is_copy_current(get_pump(3), get_pump(9)));
+  EXPECT_FALSE(get_pump(3).get_report(NodeId{9}).unreachable_since);
+}
+
+TEST_P(SummaryExchangeTest, EveryPumpFindsADeadOneAndItsReturn) {
+  create_pumps(9, 1);
+  run_for(100s);
+  get_pump(8).is_running = false;
+  run_for(135s);
+  for (auto& [holder_id, holder] : pumps) {
+    for (std::uint32_t id = 1; id <= 9 && holder.is_running; ++id)
+      EXPECT_EQ(holder.get_report(NodeId{id}).unreachable_since.has_value(), id == 8);
+  }
+  get_pump(8).is_running = true;
+  get_pump(8).restart_exchange();
+  run_for(20s);
+  for (auto& [id, holder] : pumps) EXPECT_FALSE(holder.get_report(NodeId{8}).unreachable_since);
+}
+
+TEST_P(SummaryExchangeTest, SummaryOutranksThoseOfABootWhoseClockWasAhead) {
+  create_pumps(3, 1);
+  run_for(20s);
+  const Summary earlier{.pump_id = kPumpId, .version = kMaxSummaryVersion / 2};
+  send_summary(get_pump(3), get_pump(2),
+               sign_summary(DeviceSigner(get_pump(1).identity.private_key), earlier));
+  get_pump(1).restart_exchange();
+  run_for(20s);
+  EXPECT_EQ(count_outdated_copies(), 0U);
+  EXPECT_TRUE(get_pump(2).get_report(kPumpId).heard_at);
+}
+
+TEST_P(SummaryExchangeTest, SilentControllersAndTheStatusReachEveryPump) {
+  create_pumps(5, 1000);
+  get_pump(5).status = {.controller_count = 1000, .low_batteries = {{NodeId{77}, 9}}};
+  get_pump(5).exchange->get_publisher().set_host_status({.alarms = {{"disk_low"}}});
   run_for(100s);
   run_rotation(200);
   run_for(15s);
-  ASSERT_TRUE(is_copy_current());
-  for (const auto& [id, last_seen_at] : sender.table) {
-    if (!last_seen_at) continue;
-    EXPECT_LE(std::chrono::abs(*get_copy().controllers.at(id) - *last_seen_at), 2s);
-  }
+  EXPECT_EQ(count_outdated_copies(), 0U);
+  EXPECT_EQ(get_pump(1).get_report(NodeId{5}).status,
+            get_pump(5).exchange->get_publisher().build_status());
 }
 
-TEST_P(SummaryExchangeTest, CopyConvergesDespiteLossReorderingAndRestarts) {
+TEST_P(SummaryExchangeTest, CopiesConvergeDespiteLossReorderingAndRestarts) {
+  create_pumps(4, 600);
   environment.path.settings = {.jitter = 3s, .loss_probability = 0.2, .duplicate_probability = 0.2};
-  for (int round = 0; round < 6; ++round) {
-    sender.table.erase(sender.table.begin(),
-                       std::next(sender.table.begin(), round == 0 ? 3000 : 7));
+  for (std::uint32_t round = 0; round < 6; ++round) {
+    auto& table = get_pump(1).table;
+    table.erase(table.begin(), std::next(table.begin(), round == 1 ? 400 : 7));
     run_rotation(environment.random() % 60);
-    if (round % 3 != 0) (round % 3 == 1 ? sender : receiver).restart_exchange();
+    if (round % 3 != 0) get_pump(round % 3).restart_exchange();
     run_for(300s);
-    EXPECT_TRUE(is_copy_current()) << "round " << round;
+    EXPECT_EQ(count_outdated_copies(), 0U) << "round " << round;
   }
 }
 
 TEST_P(SummaryExchangeTest, AlteredAndReplayedSegmentsConfirmNothing) {
+  create_pumps(2, 500);
   run_for(100s);
   run_rotation(0);
   run_for(5s);
@@ -178,71 +341,40 @@ TEST_P(SummaryExchangeTest, AlteredAndReplayedSegmentsConfirmNothing) {
     deliver_datagram(datagram);
     datagram.bytes[environment.random() % datagram.bytes.size()] ^= 0x40U;
     deliver_datagram(datagram);
-    ASSERT_TRUE(is_copy_current());
+    ASSERT_EQ(count_outdated_copies(), 0U);
   }
-  receiver.restart_exchange();
+  get_pump(2).restart_exchange();
   for (const Datagram& datagram : history) {
     deliver_datagram(datagram);
     expect_no_false_confirmation();
   }
 }
 
-TEST_P(SummaryExchangeTest, PumpThatHasLostItsDiskLearnsOfItsFormerControllers) {
-  sender.table = {{NodeId{7}, {}}, {NodeId{8}, {}}};
-  run_for(20s);
-  sender.table.erase(NodeId{8});
-  sender.stored_devices.clear();
-  sender.restart_exchange();
-  run_for(20s);
-  EXPECT_EQ(sender.stored_devices,
-            (HeardDeviceMap{{kOtherPumpId, kOtherPumpId}, {NodeId{8}, kNoNode}}));
-}
-
 TEST_P(SummaryExchangeTest, TableCountsAsCheckedOnlyWithItsMissingControllers) {
+  create_pumps(2, 1000);
   environment.path.settings.jitter = 1s;
-  for (const bool restarts_receiver : {false, true}) {
-    const NodeId id{restarts_receiver ? 7U : 8U};
-    sender.table[id];
+  SummaryPump& pump = get_pump(1);
+  for (const bool restarts_other : {false, true}) {
+    const NodeId id{restarts_other ? 7U : 800'000U};
+    pump.table[id];
     run_for(200s);
-    sender.table.erase(id);
-    sender.stored_devices.clear();
-    sender.restart_exchange();
-    if (restarts_receiver) receiver.restart_exchange();
-    const auto is_checked = [&] {
-      const auto reports = sender.exchange->list_reports();
-      return reports.size() == 2 && reports.back()->has_checked_table;
-    };
-    for (int step = 0; step < 800 && !is_checked(); ++step) run_for(250ms);
-    EXPECT_TRUE(is_checked());
-    EXPECT_TRUE(sender.stored_devices.contains(id));
+    pump.table.erase(id);
+    pump.stored_devices.clear();
+    pump.restart_exchange();
+    if (restarts_other) get_pump(2).restart_exchange();
+    for (int step = 0; step < 4000 && !pump.get_report(NodeId{2}).has_checked_table; ++step)
+      run_for(25ms);
+    EXPECT_TRUE(pump.get_report(NodeId{2}).has_checked_table);
+    EXPECT_TRUE(pump.stored_devices.contains(id));
   }
 }
 
 TEST_P(SummaryExchangeTest, UnreachablePumpIsPassedOn) {
-  run_for(100s);
-  const TestPump spare(environment, NodeId{3}, kPumpId);
-  sender.exchange->handle_segment(NodeId{3},
-                                  encode_introduction({false, spare.identity.certificate}));
-  const auto codec =
-      SummaryCodec::create_codec(environment.crypto, spare.identity, sender.identity.certificate);
-  const SummaryUpdate update{{1, 1}, true, true, spare.revocations.get_state().digest};
-  sender.exchange->handle_segment(NodeId{3},
-                                  codec->seal_update(update, environment.get_wall_time()));
+  create_pumps(2, 1);
+  get_pump(1).stored_devices[NodeId{3}] = NodeId{3};
+  get_pump(1).restart_exchange();
   run_for(10s);
-  EXPECT_TRUE(receiver.stored_devices.contains(NodeId{3}));
-}
-
-TEST_P(SummaryExchangeTest, ControllerAndRevokedPumpAreNotBelieved) {
-  const TestPump impostor(environment, NodeId{3}, kOtherPumpId, Role::kController);
-  receiver.exchange->handle_segment(NodeId{3},
-                                    encode_introduction({true, impostor.identity.certificate}));
-  receiver.exchange->handle_segment(NodeId{3},
-                                    encode_introduction({true, sender.identity.certificate}));
-  run_for(10s);
-  ASSERT_EQ(receiver.exchange->list_reports().size(), 2U);
-  ASSERT_TRUE(receiver.revocations.add_order(
-      environment.authority.sign_revocation(std::array{kPumpId})->bytes));
-  EXPECT_EQ(receiver.exchange->list_reports().size(), 1U);
+  EXPECT_TRUE(get_pump(2).stored_devices.contains(NodeId{3}));
 }
 
 }  // namespace

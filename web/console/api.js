@@ -5,6 +5,8 @@ import { loadToken, promptForToken } from "./token.js";
 // A relative URL would inherit a login in the page's URL, which fetch() refuses.
 const API_URL = `${location.origin}/api/v1/`;
 const READ_TIMEOUT_MS = 8000;
+// The answer may wait 60 s for the farthest pump.
+const LOCKOUT_TIMEOUT_MS = 75000;
 const WRITE_TIMEOUT_MS = 25000;
 // A pump sends a close even if it cannot store it.
 const UNKNOWN_OUTCOME_CODES = [
@@ -118,12 +120,9 @@ export function fetchStatus() {
   return fetchJson("status");
 }
 
-/**
- * @param {AbortSignal} [signal]
- * @returns {Promise<import("./types").Lockout>}
- */
-export function fetchLockout(signal) {
-  return fetchJson("lockout", { signal });
+/** @returns {Promise<import("./types").Lockout>} */
+export function fetchLockout() {
+  return fetchJson("lockout", {}, LOCKOUT_TIMEOUT_MS);
 }
 
 /**

@@ -1,13 +1,17 @@
 // The whole farm's lockout answer, the devices that it waits for, and the revoked devices.
 
 import { getElement } from "../shared/elements.js";
+import { fetchLockout } from "./api.js";
 import { DeviceList } from "./device_list.js";
 import { addItemClickListener, setText, setTextById } from "./dom.js";
-import { formatAge, formatCount, formatName, formatNumber } from "./format.js";
+import { formatAge, formatCount, formatError, formatName, formatNumber } from "./format.js";
 
 /** @typedef {import("./types").Lockout} Lockout */
 /** @typedef {import("./types").UnconfirmedDevice} UnconfirmedDevice */
 /** @typedef {import("./types").Device & {detail: string, isSelectable: boolean}} Straggler */
+
+/** A final answer asks every other pump over the radio, so a large farm repeats it less often. */
+const FINAL_ANSWER_INTERVAL_PER_PUMP_MS = 2000;
 
 /** @type {Record<UnconfirmedDevice["reason"], string>} */
 const REASON_LABELS = {
@@ -53,7 +57,8 @@ function renderProgress(lockout) {
 function listStragglers({ unconfirmed_pumps, unconfirmed_controllers, time_us }, table) {
   const ownIds = new Set(table.controllers.map(({ id }) => id));
   /** @param {UnconfirmedDevice} device */
-  const describeDevice = ({ reason, last_seen_us }) => {
+  const describeDevice = ({ reason, last_seen_us, out_of_service }) => {
+    if (out_of_service) return "out of service";
     if (last_seen_us === null) return REASON_LABELS[reason];
     return `${reason === "unreported" ? "pump seen" : "seen"} ${formatAge(last_seen_us, time_us)}`;
   };
@@ -69,6 +74,11 @@ function listStragglers({ unconfirmed_pumps, unconfirmed_controllers, time_us },
 export class LockoutPanel {
   /** @param {(id: number) => void} onSelect */
   constructor(onSelect) {
+    this.isFetching = false;
+    /** @type {{epoch: number, expiresAt: number} | undefined} */
+    this.finalAnswer = undefined;
+    /** Counts the calls of clearVerdict(), each of which outdates a request in progress. */
+    this.clearCount = 0;
     /** @type {DeviceList<Straggler>} */
     this.stragglers = new DeviceList("stragglers", ([name, detail], straggler) => {
       setText(name, formatName(straggler));
@@ -85,6 +95,26 @@ export class LockoutPanel {
     });
   }
 
+  /** @param {import("./types").ControllerTable} table */
+  async refreshAnswer(table) {
+    if (this.finalAnswer && this.finalAnswer.epoch !== table.epoch) {
+      this.clearVerdict("A new order has arrived.");
+    }
+    if (this.isFetching || (this.finalAnswer && Date.now() < this.finalAnswer.expiresAt)) return;
+    this.isFetching = true;
+    const { clearCount } = this;
+    const lockout = await fetchLockout().catch(formatError);
+    this.isFetching = false;
+    if (clearCount !== this.clearCount) return;
+    if (typeof lockout === "string") {
+      this.clearVerdict(`No answer: ${lockout}.`);
+      return;
+    }
+    const expiresAt = Date.now() + (lockout.pump_count - 1) * FINAL_ANSWER_INTERVAL_PER_PUMP_MS;
+    this.finalAnswer = lockout.final ? { epoch: lockout.epoch, expiresAt } : undefined;
+    this.setLockout(lockout, table);
+  }
+
   /**
    * @param {Lockout} lockout
    * @param {import("./types").ControllerTable} table
@@ -96,7 +126,8 @@ export class LockoutPanel {
     getElement("rotation", HTMLElement).classList.remove("stale");
     renderVerdict(lockout);
     renderProgress(lockout);
-    setTextById("stragglers-heading", `Waiting for (${formatNumber(waitingCount)})`);
+    const heading = lockout.final && waitingCount > 0 ? "Silent" : "Waiting for";
+    setTextById("stragglers-heading", `${heading} (${formatNumber(waitingCount)})`);
     this.stragglers.setDevices(stragglers, stragglers.length < waitingCount
       ? `Only the first ${formatNumber(stragglers.length)} devices are searched.`
       : "");
@@ -107,6 +138,8 @@ export class LockoutPanel {
 
   /** @param {string} reason */
   clearVerdict(reason) {
+    this.finalAnswer = undefined;
+    this.clearCount += 1;
     getElement("rotation", HTMLElement).classList.add("stale");
     setTextById("verdict", "Unknown", "neutral");
     setTextById("verdict-reason", reason);

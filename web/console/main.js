@@ -1,7 +1,7 @@
-// Connects the panels and polls the station. No poll causes a radio transmission.
+// Connects the panels and polls the station.
 
 import { getElement } from "../shared/elements.js";
-import { fetchControllers, fetchLockout, fetchStatus } from "./api.js";
+import { fetchControllers, fetchStatus } from "./api.js";
 import { BlockDialog } from "./block_dialog.js";
 import { ChartDialog } from "./chart_dialog.js";
 import { ControllerList } from "./controller_list.js";
@@ -10,6 +10,7 @@ import { CoveragePanel } from "./coverage_panel.js";
 import { DetailPanel } from "./detail_panel.js";
 import { DiagnosticsPanel } from "./diagnostics_panel.js";
 import { renderItems, setText, setTextById } from "./dom.js";
+import { connectFarmSearch } from "./farm_search.js";
 import { formatCount, formatError, formatTime } from "./format.js";
 import { LockoutPanel } from "./lockout_panel.js";
 import { initializeOrderDialog } from "./order_dialog.js";
@@ -96,13 +97,11 @@ async function pollStation() {
   const { signal } = pollCancellation;
   try {
     // The station reports alarms even while its node is down and the other requests fail.
-    // Valves must stay operable without a lockout answer, which a damaged table can prevent.
-    const [table, lockout] = await Promise.all([fetchControllers(signal),
-      fetchLockout(signal).catch(formatError), fetchStatus().then(renderAlarms)]);
+    const [table] = await Promise.all([fetchControllers(signal), fetchStatus().then(renderAlarms)]);
     if (signal.aborted) return;
     renderConnectionError("");
-    if (typeof lockout === "string") lockoutPanel.clearVerdict(`No answer: ${lockout}.`);
-    else lockoutPanel.setLockout(lockout, table);
+    // Valves must stay operable without a lockout answer, which may wait for the farthest pump.
+    lockoutPanel.refreshAnswer(table);
     renderTable(table);
   } catch (error) {
     if (signal.aborted) return;
@@ -112,6 +111,8 @@ async function pollStation() {
 }
 
 initializeToken();
+connectFarmSearch(list.search, getElement("other-sites", HTMLElement),
+  () => getElement("rows", HTMLElement).childElementCount === 0);
 initializeOrderDialog(pollStation);
 initializeRecoveryDialog();
 // Browsers throttle the timers of a hidden tab.

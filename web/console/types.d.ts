@@ -55,6 +55,7 @@ export interface ControllerTable {
 
 export interface UnconfirmedDevice extends Device {
   reason: "never_seen" | "other_state" | "unreported" | "counting" | "unreachable" | "restored";
+  out_of_service: boolean;
   last_seen_us: number | null;
   pump?: number;
 }
@@ -63,6 +64,7 @@ export interface Lockout {
   time_us: number;
   epoch: number;
   complete: boolean;
+  final: boolean;
   answer: string;
   reason: string;
   pump_count: number;
@@ -269,4 +271,31 @@ export interface Watering {
   closed_us: number;
   exact: boolean;
   requested_by: string;
+}
+
+export interface FarmDevice extends Device {
+  out_of_service: boolean;
+  last_seen_us?: number;
+  closes_us?: number;
+  battery_percent?: number;
+}
+
+export interface FarmPump extends FarmDevice {
+  state: "reachable" | "unreachable" | "unknown" | "never_seen";
+  heard_us: number | null;
+  has_current_key: boolean | null;
+  status_us: number | null;
+  site_list_revision: string | null;
+  alarms: string[] | null;
+  controller_count: number | null;
+  silent_controllers: FarmDevice[] | null;
+  open_valves: FarmDevice[] | null;
+  unknown_valves: FarmDevice[] | null;
+  low_batteries: FarmDevice[] | null;
+}
+
+export interface FarmStatus {
+  time_us: number;
+  pump: number;
+  pumps: FarmPump[];
 }

@@ -71,6 +71,7 @@ void ControllerTransport::handle_state_change() {
   apply_assignment();
   apply_revocations();
   former_pumps_.handle_state_change();
+  confirmer_.handle_state_change();
 }
 
 void ControllerTransport::record_revoked_pumps() {
@@ -137,6 +138,7 @@ void ControllerTransport::run_timers() {
   check_pump_boot();
   check_failover();
   while (get_send_deadline() <= context_.clock.get_time()) send_next_segment();
+  confirmer_.run_timers();
   former_pumps_.run_timers();
   maintain_store();
 }
@@ -144,8 +146,8 @@ void ControllerTransport::run_timers() {
 Instant ControllerTransport::get_deadline() const {
   if (is_pump_reachable() == unreachable_since_.has_value()) return Instant{};
   return std::min({valve_.get_deadline(), exclusion_.get_deadline(), get_send_deadline(),
-                   failover_.get_deadline(), former_pumps_.get_deadline(),
-                   next_maintenance_at_.value_or(kNever)});
+                   failover_.get_deadline(), confirmer_.get_deadline(),
+                   former_pumps_.get_deadline(), next_maintenance_at_.value_or(kNever)});
 }
 
 tl::expected<MessageId, SendError> ControllerTransport::send_message(NodeId destination,

@@ -4,6 +4,7 @@
 #include "core/controller/failover_detector.h"
 #include "core/controller/outbox_sender.h"
 #include "core/controller/secondary_session.h"
+#include "core/controller/state_confirmer.h"
 #include "core/transport/controller_session.h"
 #include "core/transport/flash_message_store.h"
 #include "core/transport/outbox.h"
@@ -23,6 +24,9 @@ class ControllerTransport {
   // As in NetworkClient.
   bool is_segment_early(ByteView segment) const;
   void handle_segment(NodeId origin, ByteView segment);
+  bool merge_segment(NodeId destination, Segment& segment) {
+    return confirmer_.merge_segment(destination, segment);
+  }
   void handle_receipt(NodeId origin, const Receipt& receipt);
   void handle_state_change();
 
@@ -88,6 +92,7 @@ class ControllerTransport {
   Standbys standbys_;
   FailoverDetector failover_{context_, standbys_};
   SecondarySession former_pumps_{context_, store_, outbox_, reporter_, valve_, standbys_};
+  StateConfirmer confirmer_{context_, session_};
   /// DownHeader::timestamp of a ping that has not been answered.
   std::optional<std::uint32_t> ping_timestamp_;
   /// That of the last session of this boot.

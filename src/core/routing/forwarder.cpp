@@ -142,6 +142,7 @@ void Forwarder::relay_packet(Packet& packet, const Neighbor& sender, const Neigh
   if (!packet.is_downward()) {
     router_.validate_hop(previous_hop, packet);
     if (refuse_route_check(packet)) return;
+    if (client_.merge_segment(packet.destination, packet.body)) return;
   } else if (packet.search) {
     path_search_.continue_search(packet, sender);
     packet.search.reset();

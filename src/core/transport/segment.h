@@ -35,8 +35,10 @@ enum class SegmentType : std::uint8_t {
   kReject = 0x1C,
   // Between two pumps.
   kPumpIntroduction = 0x1D,
-  kSummaryUpdate = 0x1E,
-  kSummaryAcknowledgement = 0x1F,
+  kSummaryFragment = 0x1E,
+  kSummaryVersions = 0x1F,
+  kAttachmentRequest = 0x30,
+  kAttachmentChunk = 0x31,
   kPacingRequest = 0x20,  // Only this byte; see DemandMeter.
   // From a pump to a controller that has left it.
   kInventoryRequest = 0x21,  // Only this byte; see InventoryRequester.
@@ -45,6 +47,7 @@ enum class SegmentType : std::uint8_t {
   kDownTaggedApplication = 0x23,
   // From a controller to its pump.
   kValveStatus = 0x24,
+  kStateConfirmations = 0x32,  // Of several controllers.
 };
 
 SegmentType get_segment_type(ByteView segment);

@@ -4,6 +4,7 @@
 
 #include "harness/cluster/air_audit.h"
 #include "harness/cluster/history_recorder.h"
+#include "harness/cluster/lockout_queries.h"
 #include "harness/cluster/resource_monitor.h"
 #include "harness/cluster/scenario_medium.h"
 #include "harness/cluster/timeline.h"
@@ -44,6 +45,7 @@ class ClusterRun final : private TimelineHandler {
     medium_.update_measurements(clock_.get_time(), measurements_);
     FIELDMESH_TRY(nodes_.start_nodes(list_all_nodes(run_)));
     FIELDMESH_TRY(run_timeline(run_, clock_, loop_, *this));
+    measurements_.lockout_answers = lockouts_.collect_answers();
 
     // A status reply follows everything that the node wrote earlier, so this drains the sockets.
     FIELDMESH_TRY_ASSIGN(const StatusMap statuses, nodes_.fetch_statuses());
@@ -70,6 +72,7 @@ class ClusterRun final : private TimelineHandler {
       }
     }
     resources_.handle_step(step);
+    lockouts_.handle_step(step);
     medium_.apply_step(step);
     FIELDMESH_TRY(nodes_.execute_step(step));
     if (step.action == harness::Action::kKill) medium_.detach_nodes(step.nodes);
@@ -145,6 +148,7 @@ class ClusterRun final : private TimelineHandler {
   ScenarioClock clock_;
   NodeGroup nodes_;
   ResourceMonitor resources_;
+  LockoutQueries lockouts_{run_, directory_, clock_};
   PeriodicDeadline health_deadline_{1s};
   std::shared_ptr<StatusPoll> route_poll_ = std::make_shared<StatusPoll>();
   ScenarioTime route_poll_started_at_{};

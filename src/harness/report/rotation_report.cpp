@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "harness/lockout_timing.h"
 #include "harness/radio_sampler.h"
 #include "harness/report/energy_report.h"
 #include "harness/report/radio_report.h"
@@ -56,7 +57,7 @@ Json describe_adoption_curve(const std::vector<double>& sorted_delays) {
 }
 
 Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
-                       std::span<const RadioSample> samples, const RotationTrace& trace) {
+                       const Measurements& measurements, const RotationTrace& trace) {
   const ScenarioTime start = trace.step->time;
   const std::size_t eligible_count = trace.eligible_nodes.size();
   std::size_t adopted_count = 0;
@@ -79,11 +80,18 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
   // The charge of a cold start in the baseline would cancel that of the rotation.
   const bool has_charge =
       baseline.from >= evidence.run.get_scenario().get_start_time() + kColdStartSettlingTime;
-  const RotationCost cost = measure_rotation_cost(
-      samples, baseline, {start, find_frame_count_end(evidence, last_adoption_time)});
+  const RotationCost cost =
+      measure_rotation_cost(measurements.radio_samples, baseline,
+                            {start, find_frame_count_end(evidence, last_adoption_time)});
   const auto divide_by_nodes = [&](double total) {
     return eligible_count == 0 ? 0 : round_to_digits(total / double(eligible_count), 3);
   };
+
+  Json lockout_s;
+  if (const auto& answers = measurements.lockout_answers) {
+    lockout_s = round_to_digits(
+        evidence.get_elapsed_s(start, find_lockout_time(evidence.run, *trace.step, *answers)), 3);
+  }
 
   const ScenarioTime window_end = start + kLatencyWindow;
   return {{"trigger", kActionNames[to_underlying(trace.step->action)]},
@@ -96,6 +104,7 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
           {"first_adoption_s", summarize_distribution(first_adoption_delays)},
           {"first_agreement_s", summarize_distribution(first_agreement_delays)},
           {"retirement_s", summarize_distribution(retirement_delays)},
+          {"lockout_s", lockout_s},
           {"frames_per_node", divide_by_nodes(cost.frame_count)},
           {"frames_by_type", cost.frame_counts_by_type},
           {"airtime_ms_per_node", divide_by_nodes(cost.airtime_ms)},
@@ -109,10 +118,10 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
 }  // namespace
 
 Json describe_rotations(const Evidence& evidence, const TrafficReport& traffic,
-                        std::span<const RadioSample> samples) {
+                        const Measurements& measurements) {
   Json rotations = Json::array();
   for (const RotationTrace& trace : trace_rotations(evidence)) {
-    rotations.push_back(describe_rotation(evidence, traffic, samples, trace));
+    rotations.push_back(describe_rotation(evidence, traffic, measurements, trace));
   }
   return rotations;
 }

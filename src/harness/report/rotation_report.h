@@ -7,6 +7,6 @@ namespace fieldmesh::harness {
 
 /// Returns one entry for each revocation, rotation and heal.
 Json describe_rotations(const Evidence& evidence, const TrafficReport& traffic,
-                        std::span<const RadioSample> samples);
+                        const Measurements& measurements);
 
 }  // namespace fieldmesh::harness

@@ -1,1 +1,2 @@
-fieldmesh_add_library(sim LINK fieldmesh::adversary fieldmesh::audit fieldmesh::flash fieldmesh::pump)
+fieldmesh_add_library(sim LINK fieldmesh::adversary fieldmesh::audit fieldmesh::daemon
+                      fieldmesh::flash fieldmesh::pump)

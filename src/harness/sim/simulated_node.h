@@ -25,6 +25,8 @@ class SimulatedNode final : private WallClock {
   bool is_paused() const { return is_paused_; }
   /// The node must be running. The firmware's state is that at the end of its current handler.
   const Node& get_firmware() const { return *firmware_; }
+  /// The node must be a running pump.
+  PumpNode& get_pump() { return *pump_; }
   const Identity& get_identity() const { return identity_; }
   const Cpu& get_cpu() const { return cpu_; }
   Region& get_region() const { return region_; }

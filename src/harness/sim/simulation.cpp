@@ -102,6 +102,7 @@ void Simulation::run_to_end(const std::function<void()>& report_progress) {
 Measurements Simulation::collect_measurements() {
   deliver_reports();
   Measurements measurements = recorder_.collect_measurements(now_);
+  measurements.lockout_answers = lockout_poller_.get_answers();
   measurements.violations = world_.violations.get_violations();
   world_.adversary.add_results(measurements);
   return measurements;
@@ -139,10 +140,13 @@ void Simulation::run_scenario(ScenarioTime limit, ScenarioTime fault_horizon) {
 void Simulation::run_traffic(ScenarioTime limit, ScenarioTime step_time) {
   Workload& workload = world_.run.get_workload();
   while (true) {
-    run_events(std::min({limit, step_time, recorder_.get_next_time()}));
+    run_events(
+        std::min({limit, step_time, recorder_.get_next_time(), lockout_poller_.get_next_time()}));
     if (step_time <= now_) return;
     if (recorder_.get_next_time() <= now_) {
       recorder_.take_samples(now_);
+    } else if (lockout_poller_.get_next_time() <= now_) {
+      lockout_poller_.poll_pumps(now_);
     } else if (workload.get_next_time() <= now_) {
       const Offer offer = workload.take_offer();
       nodes_[offer.node]->send_offer(offer);
@@ -221,6 +225,7 @@ void Simulation::execute_next_step() {
   if (step.action == Action::kSteal && world_.adversary.has_attacks())
     add_thief_regions(step.nodes);
   world_.audit.handle_step(step);
+  lockout_poller_.handle_step(step);
   world_.adversary.handle_step(step);
   for (const NodeIndex node : step.nodes) apply_step_to_node(step, *nodes_[node]);
   world_.adversary.synchronize_replicas();

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "harness/sim/lockout_poller.h"
 #include "harness/sim/measurement_recorder.h"
 #include "harness/sim/neighbor_network.h"
 #include "harness/sim/worker_pool.h"
@@ -76,6 +77,8 @@ class Simulation {
   std::set<const Region*> attacked_regions_;
   SimulatedNodes nodes_;
   MeasurementRecorder recorder_;
+  LockoutPoller lockout_poller_{world_.run, nodes_,
+                                std::bind_front(&Simulation::visit_regions, this)};
   /// The time that every region has reached, or is running to.
   alignas(kCacheLineBytes) ScenarioTime now_;
   /// Reused by every deliver_previous_reports().

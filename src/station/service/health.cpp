@@ -1,5 +1,8 @@
 #include "station/service/health.h"
 
+#include <spdlog/spdlog.h>
+
+#include "client/farm_status.h"
 #include "host/time_text.h"
 #include "station/service/backup_schedule.h"
 #include "station/service/device_list.h"
@@ -47,6 +50,30 @@ void query_node(StationContext& station, Health& health) {
     health.overdue_ids =
         query_overdue_ids(directory.open_store(), *health.controllers, health.time);
   });
+  // An older fieldmeshd has no such result.
+  if (const auto summaries =
+          client::fetch_summaries(pump.get_request_sender(), {{"cached", true}})) {
+    health.unreachable_pump_ids =
+        client::list_unreachable_pumps(*summaries, health.sites.index->get_sites());
+  }
+}
+
+/// Passes the codes of `alarms` to the node, whose summary shows them to the other pumps.
+void report_alarms(StationContext& station, const AlarmMessages& alarms) {
+  std::string codes;
+  for (const auto& [code, message] : alarms) codes += fmt::format("{} ", code);
+  try {
+    PumpClient(station.directory).call_method({{"method", "report_alarms"}, {"codes", codes}});
+  } catch (const ServiceError& error) {
+    spdlog::debug("cannot report the alarms to fieldmeshd: {}", error.what());
+  }
+}
+
+Message check_other_pumps(const Health& health) {
+  const auto& ids = health.unreachable_pump_ids;
+  if (!ids || ids->empty()) return std::nullopt;
+  return fmt::format("{} other pump(s) do not answer ({}); see `fieldmesh farm status`",
+                     ids->size(), format_device_list(*ids, *health.sites.index));
 }
 
 Message check_pump_revocation(const Health& health) {
@@ -156,6 +183,7 @@ Health collect_health(StationContext& station) {
   for (const Alarm& alarm : evaluate_alarms(health)) {
     if (alarm.message) active_alarms[alarm.code] = *alarm.message;
   }
+  if (health.unreachable_pump_ids) report_alarms(station, active_alarms);
   station.last_alarms.set_value(std::move(active_alarms));
   return health;
 }
@@ -176,6 +204,8 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
       {"orders_missing", "critical", check_orders(health), has_node},
       {"restore_unconfirmed", "critical", check_quarantine(health), has_node},
       {"no_neighbors", "critical", check_neighbors(health), has_node},
+      {"pump_unreachable", "critical", check_other_pumps(health),
+       health.unreachable_pump_ids.has_value()},
       {"key_contested", "critical", check_key_suspects(controllers, node.key_suspect, sites),
        has_table},
       {"route_suspect", "critical", check_route_suspects(node.route_suspects, sites), has_node},

@@ -4,6 +4,7 @@
 
 #include <semaphore>
 
+#include "client/farm_status.h"
 #include "host/credential.h"
 #include "station/service/assignment_query.h"
 #include "station/service/controller_json.h"
@@ -124,6 +125,23 @@ HttpResponse serve_lockout(StationContext& station, const HttpRequest& request) 
   return make_json_response(client::encode_lockout(
       query_lockout(station, pump),
       request.parameters.contains("all") ? SIZE_MAX : kListedControllerCount));
+}
+
+HttpResponse serve_farm(StationContext& station, const HttpRequest& /*request*/) {
+  PumpClient pump(station.directory);
+  const auto sites = station.sites.get_snapshot().index;
+  return make_json_response(
+      unwrap_result(client::query_farm_status(pump.get_request_sender(), sites->get_sites())));
+}
+
+HttpResponse serve_site_search(StationContext& station, const HttpRequest& request) {
+  check_parameters(request, {"search"});
+  const auto text = request.parameters.find("search");
+  if (text == request.parameters.end()) throw ServiceError(kBadRequest, "search is required");
+  PumpClient pump(station.directory);
+  const auto sites = station.sites.get_snapshot().index;
+  return make_json_response(unwrap_result(
+      client::search_farm_sites(pump.get_request_sender(), sites->get_sites(), text->second)));
 }
 
 HttpResponse serve_valve_status(StationContext& station, const HttpRequest& request) {
@@ -368,6 +386,8 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
   add_query("/api/v1/controllers", HttpLane::kNode, serve_without_parameters<serve_controllers>);
   add_query("/api/v1/map.geojson", HttpLane::kNode, serve_without_parameters<serve_map>);
   add_query("/api/v1/lockout", HttpLane::kNode, serve_lockout);
+  add_query("/api/v1/farm", HttpLane::kNode, serve_without_parameters<serve_farm>);
+  add_query("/api/v1/farm/sites", HttpLane::kNode, serve_site_search);
   add_query("/api/v1/rotation", HttpLane::kNode, serve_without_parameters<serve_rotation>);
   add_query("/api/v1/controllers/*/valve", HttpLane::kNode,
             serve_without_parameters<serve_valve_status>);

@@ -28,8 +28,7 @@ Json PumpClient::call_method(const Json& request, std::chrono::seconds wait_time
 }
 
 client::Lockout PumpClient::query_lockout(const std::vector<Site>& sites) {
-  return unwrap_result(
-      client::query_lockout([this](const Json& request) { return call_method(request); }, sites));
+  return unwrap_result(client::query_lockout(get_request_sender(), sites));
 }
 
 client::ValveClient PumpClient::create_valve_client(const std::vector<Site>& sites) {

@@ -18,6 +18,9 @@ class PumpClient {
   const client::TimeBounds& get_accept_time() const { return accept_time_; }
   /// `request` has `method` and its parameters. The node may delay its reply by `wait_time`.
   Json call_method(const Json& request, std::chrono::seconds wait_time = {});
+  client::RequestSender get_request_sender() {
+    return [this](const Json& request) { return call_method(request); };
+  }
   client::Lockout query_lockout(const std::vector<Site>& sites);
   client::ValveClient create_valve_client(const std::vector<Site>& sites);
   client::Status get_status() { return call_method({{"method", "status"}}); }

@@ -1,0 +1,49 @@
+# The lockout answer for 128 pumps, in seconds
+
+## Problem
+
+Three things made the answer slow or unreachable:
+
+- Every pair of pumps exchanged tables: 47,000 hop transmissions for a rotation with 12 pumps, and an estimated 4.9 million with 64. It also needed a route between every pair, which nodes no longer keep.
+- A controller confirmed with its next reading, which was 30 of the 35 s.
+- One flat battery withheld the answer for good.
+
+## Decisions
+
+Only the chosen designs were built. The figures of the others are estimates.
+
+| Who links to whom | Verdict |
+| --- | --- |
+| A star around the landmarks | 64 x 64 summaries over 150 hops, all through two neighbourhoods |
+| The k nearest pumps | Clusters fall apart, and one stolen pump can be a cut vertex |
+| A neighbourhood graph from exchanged route costs | A stolen pump can lie about its costs |
+| **The two nearest of a lower id, and the two nearest** | Biconnected by induction, from local knowledge alone. About one pump in four needs a long link to a landmark. |
+
+Pushing each summary over every link costs about four times the tree, so only the urgent one does.
+
+| How a relayed summary is authenticated | Verdict |
+| --- | --- |
+| A tag for each receiver | 1 KiB a summary with 128 pumps |
+| A second key pair in the certificate | Every installed pump would need a new identity |
+| **XEdDSA under the device key** | 64 bytes. libsodium cannot convert the public key in that direction, so the signer sends the Edwards form, and the verifier converts it back. |
+
+| How a pump knows that a summary is new | Verdict |
+| --- | --- |
+| A challenge before every "Yes", as before | Doubles the time across the district, and N echoes in each of N summaries if every pump is asked |
+| Its arrival | A stolen pump can withhold it |
+| Wall clocks | Pumps without a backhaul drift apart, and some are never set |
+| **One echo for each pair of boots, then the sender's monotonic clock** | A lower bound that no relay can raise. It is early by the one-way delay. |
+
+So the first table for a new state counts without a round trip if it arrives during the question, and is provably at most one challenge timeout older.
+That is weaker than a challenge by that timeout, and only once for each order. Every other final answer still takes a challenge.
+
+| How confirmations are merged | Verdict |
+| --- | --- |
+| One XOR of all tags, 70 ids a frame | One controller with a stale session spoils 69 honest ones, without any attacker |
+| **A 5-byte tag for each, 26 a frame** | Nothing to spoil. 16 attempts for each controller and state bound a forgery to 2^-36. |
+
+"Silent before the order" could have meant "last heard before the order". Every unconfirmed device satisfies that, including a region that the thief has just jammed.
+So it means silent for longer than a keepalive interval at the time of the order. The price: a device that dies within 65 s before an order withholds the answer to it.
+
+## Measurements
+

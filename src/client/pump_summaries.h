@@ -1,0 +1,60 @@
+// The result of the local socket's method `summaries`.
+#pragma once
+
+#include <functional>
+
+#include "client/protocol_json.h"
+#include "host/result.h"
+
+namespace fieldmesh::client {
+
+/// Sends one request to a pump's fieldmeshd.
+using RequestSender = std::function<Result<Json>(const Json& request)>;
+
+/// Since the start of the pump that is asked.
+using Uptime = std::chrono::milliseconds;
+
+struct PumpSummary {
+  NodeId id{};
+  /// The pump has a summary at all, has the state of the asked pump, and has a table for that.
+  bool has_summary = false;
+  bool has_state = false;
+  bool has_table = false;
+  bool has_checked_table = false;
+  bool has_listened = false;
+  std::optional<Timestamp> state_changed_at;
+  /// As in PumpContact.
+  std::optional<Uptime> heard_at;
+  std::optional<Uptime> challenged_at;
+  std::optional<Uptime> unreachable_since;
+  Uptime table_received_at{};
+};
+
+struct PumpSummaries {
+  Timestamp time;
+  Uptime uptime{};
+  /// The longest time that the answer to a challenge takes.
+  std::chrono::milliseconds timeout{};
+  /// The longest time between the segments of a controller that reaches its pump.
+  std::chrono::milliseconds silence_time{};
+  std::uint64_t revision = 0;
+  Epoch epoch{};
+  std::string state_digest;
+  bool may_be_behind = false;
+  /// The first is the asked pump.
+  std::vector<PumpSummary> pumps;
+
+  std::optional<Timestamp> to_timestamp(std::optional<Uptime> instant) const {
+    return instant ? std::optional(time - (uptime - *instant)) : std::nullopt;
+  }
+};
+
+inline Timestamp decode_timestamp(const Json& json) {
+  return Timestamp{Timestamp::duration{json.get<std::int64_t>()}};
+}
+
+/// `parameters` are those of the method.
+[[nodiscard]] Result<PumpSummaries> fetch_summaries(const RequestSender& send_request,
+                                                    Json parameters = Json::object());
+
+}  // namespace fieldmesh::client

@@ -1,0 +1,64 @@
+#include "core/controller/state_confirmer.h"
+
+#include <tuple>
+
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+namespace {
+
+/// A neighbour of the pump holds its batch for this time, and for this many frame times more.
+constexpr Duration kMaxConfirmationHold = 500ms;
+constexpr int kConfirmationHoldFrameTimes = 400;
+/// The hold halves at this route cost. It falls with every hop, however deep the mesh is.
+constexpr std::uint32_t kHalfHoldRouteCost = 30;
+constexpr std::size_t kMaxConfirmationBatchBytes =
+    kMaxSegmentBytes - (kMaxSegmentBytes - kConfirmationHeaderBytes) % kConfirmationEntryBytes;
+
+}  // namespace
+
+void StateConfirmer::handle_state_change() {
+  batch_ = start_confirmation_batch(context_.revocations.get_state().digest);
+  changed_at_ = context_.clock.get_time();
+}
+
+bool StateConfirmer::merge_segment(NodeId destination, Segment& segment) {
+  if (batch_.empty() || destination != context_.pump_id) return false;
+  const ByteView entries =
+      find_confirmation_entries(segment, context_.revocations.get_state().digest);
+  if (entries.empty()) return false;
+  if (batch_.size() + entries.size() < kMaxConfirmationBatchBytes) {
+    Writer(batch_).write_bytes(entries);
+    return true;
+  }
+  // The segment travels on, full.
+  const std::size_t moved_size = kMaxConfirmationBatchBytes - segment.size();
+  Writer(segment).write_bytes(ByteView(batch_).last(moved_size));
+  batch_.resize(batch_.size() - moved_size);
+  return false;
+}
+
+Instant StateConfirmer::get_deadline() const {
+  const Network& network = context_.network;
+  if (batch_.empty() || !network.is_reachable(context_.pump_id) || !network.has_segment_capacity())
+    return kNever;
+  const Duration max_hold =
+      kMaxConfirmationHold + kConfirmationHoldFrameTimes * network.get_frame_time();
+  return changed_at_ + max_hold * kHalfHoldRouteCost /
+                           (kHalfHoldRouteCost + network.get_route_cost(context_.pump_id));
+}
+
+void StateConfirmer::run_timers() {
+  if (context_.clock.get_time() < get_deadline()) return;
+  if (session_.is_open()) {
+    Writer(batch_)
+        .write_node_id(context_.identity.get_id())
+        .write_bytes(compute_confirmation_tag(context_.crypto, session_.get_keys(),
+                                              context_.revocations.get_state().digest));
+  }
+  if (batch_.size() > kConfirmationHeaderBytes)
+    std::ignore = context_.network.send_segment(context_.pump_id, batch_, SegmentPriority::kNormal);
+  batch_.clear();
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,31 @@
+// Confirms each new revocation state to the pump at once, in one batch with the confirmations that
+// this controller relays. Far controllers send first, so most relays send one frame.
+//
+// Nothing is repeated: any later segment confirms the state too, and the pump asks for one.
+#pragma once
+
+#include "core/transport/controller_session.h"
+#include "core/transport/state_confirmation.h"
+
+namespace fieldmesh {
+
+class StateConfirmer {
+ public:
+  StateConfirmer(const TransportContext& context, const ControllerSession& session)
+      : context_(context), session_(session) {}
+
+  void handle_state_change();
+  /// As in NetworkClient.
+  bool merge_segment(NodeId destination, Segment& segment);
+  void run_timers();
+  Instant get_deadline() const;
+
+ private:
+  const TransportContext& context_;
+  const ControllerSession& session_;
+  /// Empty unless a confirmation is due. It has room for the controller's own entry.
+  Segment batch_;
+  Instant changed_at_{};
+};
+
+}  // namespace fieldmesh

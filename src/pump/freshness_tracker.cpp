@@ -1,0 +1,176 @@
+#include "pump/freshness_tracker.h"
+
+#include <utility>
+
+#include "pump/pump_limits.h"
+#include "pump/summary_limits.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::size_t kMaxOwnTokenCount = 256;
+
+}  // namespace
+
+void FreshnessTracker::add_pump(NodeId pump_id) {
+  const auto [entry, is_new] = peers_.try_emplace(pump_id);
+  if (!is_new) return;
+  Peer& peer = entry->second;
+  peer.received_at = context_.clock.get_time();
+  peer.expected_since = peer.received_at;
+  // A roll call that is still repeated reaches this pump too.
+  if (roll_call_at_ > peer.received_at - get_timeout()) {
+    peer.contact.challenged_at = roll_call_at_;
+    peer.renew_at = peer.received_at + get_timeout();
+  }
+}
+
+Duration FreshnessTracker::get_timeout() const {
+  Duration round_trip{};
+  for (const NodeId id : context_.network.list_reachable_pumps())
+    round_trip = std::max(round_trip, context_.network.estimate_round_trip(id));
+  // The two farthest pumps are at most twice as far apart as either is from a landmark.
+  return std::clamp(2 * round_trip + 2 * static_cast<int>(peers_.size()) * kPublishIntervalPerPump,
+                    kMinChallengeTimeout, kMaxChallengeTimeout);
+}
+
+void FreshnessTracker::handle_summary(const SignedSummary& summary) {
+  Peer& peer = peers_.at(summary.summary.pump_id);
+  if (peer.clock_id != summary.summary.clock_id) {
+    peer.contact.heard_at.reset();
+    peer.challenge_serial.reset();
+    peer.renewal_count = 0;
+    if (peer.version != 0) peer.renew_at = {};  // The new boot may have missed the challenge.
+  }
+  update_bound(peer, summary.summary);
+  record_challenge(peer, summary);
+  PumpContact& contact = peer.contact;
+  if (contact.heard_at >= contact.challenged_at) contact.challenged_at.reset();
+  if (peer.expected_since && contact.heard_at >= *peer.expected_since - kRollCallTimeout) {
+    peer.expected_since.reset();
+    contact.unreachable_since.reset();
+  }
+}
+
+void FreshnessTracker::update_bound(Peer& peer, const Summary& summary) {
+  const auto subtract_drift = [](Duration time) {
+    return time - time / (1'000'000 / kMaxClockDriftPpm);
+  };
+  std::optional<Instant>& heard_at = peer.contact.heard_at;
+  if (heard_at)
+    *heard_at += subtract_drift(std::chrono::milliseconds(summary.version - peer.version));
+  for (const SummaryEcho& echo : summary.echoes) {
+    const auto own =
+        std::ranges::find(own_tokens_, echo.token, &decltype(own_tokens_)::value_type::first);
+    if (own != own_tokens_.end())
+      heard_at = std::max(heard_at, std::optional(own->second + subtract_drift(echo.hold_time)));
+  }
+  peer.received_at = context_.clock.get_time();
+  if (heard_at) heard_at = std::min(*heard_at, peer.received_at);
+  peer.clock_id = summary.clock_id;
+  peer.version = summary.version;
+}
+
+void FreshnessTracker::record_challenge(Peer& peer, const SignedSummary& signed_summary) {
+  const Summary& summary = signed_summary.summary;
+  if (!summary.is_roll_call &&
+      std::ranges::count(summary.challenged_ids, context_.identity.get_id()) == 0) {
+    peer.echo.reset();
+    return;
+  }
+  const bool is_new =
+      std::exchange(peer.challenge_serial, summary.challenge_serial) != summary.challenge_serial;
+  if (is_new) {
+    has_new_echo_ = true;
+    peer.answer_due_at = kNever;
+    if (summary.is_roll_call) expect_all_pumps();
+  }
+  if (is_new || peer.echo) peer.echo = {signed_summary.get_token(), peer.received_at};
+}
+
+void FreshnessTracker::expect_all_pumps() {
+  const Instant now = context_.clock.get_time();
+  for (auto& [id, peer] : peers_) {
+    if (!peer.expected_since && peer.contact.heard_at < now - kRollCallTimeout)
+      peer.expected_since = now;
+  }
+}
+
+void FreshnessTracker::challenge_pump(Peer& peer) {
+  const Instant now = context_.clock.get_time();
+  peer.contact.challenged_at = now;
+  if (!peer.expected_since) peer.expected_since = now;
+  has_new_challenge_ = true;
+}
+
+void FreshnessTracker::challenge_pumps(Instant time) {
+  const Instant now = context_.clock.get_time();
+  for (auto& [id, peer] : peers_) {
+    const PumpContact& contact = peer.contact;
+    // A pump that returns shows itself. An open challenge is repeated only for a later `time`.
+    if (contact.heard_at < time && !contact.unreachable_since &&
+        (contact.challenged_at < time || contact.challenged_at < now - 2 * get_timeout()))
+      challenge_pump(peer);
+  }
+}
+
+void FreshnessTracker::start_roll_call() {
+  is_roll_call_due_ = has_new_challenge_ = true;
+  expect_all_pumps();
+}
+
+void FreshnessTracker::run_timers() {
+  const Instant now = context_.clock.get_time();
+  const Duration timeout = get_timeout();
+  const Duration heartbeat_interval =
+      static_cast<int>(peers_.size() + 1) * kHeartbeatIntervalPerPump;
+  for (auto& [id, peer] : peers_) {
+    PumpContact& contact = peer.contact;
+    const bool is_exact = contact.heard_at > peer.received_at - timeout;
+    if (is_exact) peer.renewal_count = 0;
+    // After the first attempt, only a new summary shows that another may succeed.
+    const bool may_answer = !contact.challenged_at || peer.received_at > contact.challenged_at ||
+                            peer.renewal_count < 2;
+    if (!is_exact && may_answer && now >= peer.renew_at) {
+      peer.renew_at = now + compute_backoff(timeout, peer.renewal_count++, 1h);
+      challenge_pump(peer);
+    }
+    if (!peer.expected_since && now > peer.received_at + 2 * heartbeat_interval + timeout)
+      challenge_pump(peer);
+    if (peer.expected_since && now > *peer.expected_since + std::max(kRollCallTimeout, 2 * timeout))
+      contact.unreachable_since = peer.expected_since;
+  }
+}
+
+void FreshnessTracker::complete_summary(Summary& summary) {
+  const Instant now = context_.clock.get_time();
+  const Duration timeout = get_timeout();
+  summary.challenged_ids.clear();
+  summary.echoes.clear();
+  for (auto& [id, peer] : peers_) {
+    if (peer.contact.challenged_at) summary.challenged_ids.push_back(id);
+    peer.answer_due_at = std::min(peer.answer_due_at, now);
+    if (now > peer.answer_due_at + timeout) peer.echo.reset();
+    if (peer.echo && summary.echoes.size() < kMaxPumpCount)
+      summary.echoes.push_back({peer.echo->token, now - peer.echo->received_at});
+  }
+  if (std::exchange(has_new_challenge_, false)) {
+    ++challenge_serial_;
+    if (std::exchange(is_roll_call_due_, false) ||
+        summary.challenged_ids.size() > kMaxChallengedIdCount)
+      roll_call_at_ = now;
+  }
+  // A later summary replaces this one at the relays, so it repeats the challenge for a while.
+  summary.is_roll_call = roll_call_at_ > now - timeout;
+  if (summary.is_roll_call || summary.challenged_ids.size() > kMaxChallengedIdCount)
+    summary.challenged_ids.clear();
+  summary.challenge_serial = challenge_serial_;
+  has_new_echo_ = false;
+}
+
+void FreshnessTracker::record_own_summary(const SignedSummary& summary) {
+  own_tokens_.emplace_front(summary.get_token(), context_.clock.get_time());
+  if (own_tokens_.size() > kMaxOwnTokenCount) own_tokens_.pop_back();
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,86 @@
+// Bounds the age of each pump's latest summary, without trusting a relay or a wall clock.
+//
+// A summary that echoes one of this pump's was signed after it. The versions of later summaries
+// count time on their pump's clock, so they inherit that bound, and need no round trip.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/transport/transport_context.h"
+#include "pump/summary.h"
+
+namespace fieldmesh {
+
+/// What this pump can prove about the contact with another.
+struct PumpContact {
+  /// The earliest time at which its latest summary may have been signed.
+  std::optional<Instant> heard_at;
+  /// Set from a challenge until a summary that was signed after it.
+  std::optional<Instant> challenged_at;
+  /// Set while it is unreachable: the time of the roll call that it has missed.
+  std::optional<Instant> unreachable_since;
+};
+
+class FreshnessTracker {
+ public:
+  explicit FreshnessTracker(const TransportContext& context) : context_(context) {}
+
+  void add_pump(NodeId pump_id);
+  void remove_pump(NodeId pump_id) { peers_.erase(pump_id); }
+  const PumpContact& get_contact(NodeId pump_id) const { return peers_.at(pump_id).contact; }
+  /// The longest time that the answer to a challenge takes, given the pumps' rate limit.
+  Duration get_timeout() const;
+
+  void handle_summary(const SignedSummary& summary);
+  /// Asks each pump that was last heard before `time` for a new summary.
+  void challenge_pumps(Instant time);
+  /// Asks every pump for a new summary, which shows all others who is missing.
+  void start_roll_call();
+  /// Renews inexact bounds, and detects unreachable pumps.
+  void run_timers();
+
+  /// True if a challenge or an echo waits for a summary.
+  bool is_summary_due() const { return has_new_challenge_ || has_new_echo_; }
+  /// Sets the challenge and the echoes of this pump's next summary.
+  void complete_summary(Summary& summary);
+  void record_own_summary(const SignedSummary& summary);
+
+ private:
+  struct Echo {
+    SummaryToken token{};
+    Instant received_at{};
+  };
+  struct Peer {
+    PumpContact contact;
+    /// Of its latest summary.
+    std::uint32_t clock_id = 0;
+    SummaryVersion version = 0;
+    Instant received_at{};
+    std::optional<std::uint8_t> challenge_serial;
+    std::optional<Echo> echo;
+    /// When its challenge arrived. The echo is repeated for a timeout from then.
+    Instant answer_due_at{};
+    /// The first roll call that it has not answered.
+    std::optional<Instant> expected_since;
+    Instant renew_at{};
+    unsigned renewal_count = 0;
+  };
+
+  void challenge_pump(Peer& peer);
+  void expect_all_pumps();
+  void update_bound(Peer& peer, const Summary& summary);
+  void record_challenge(Peer& peer, const SignedSummary& summary);
+
+  const TransportContext& context_;
+  std::map<NodeId, Peer> peers_;
+  /// The tokens of this boot's latest summaries, with the times of their signatures.
+  std::deque<std::pair<SummaryToken, Instant>> own_tokens_;
+  std::uint8_t challenge_serial_ = 0;
+  std::optional<Instant> roll_call_at_;
+  bool is_roll_call_due_ = false;
+  bool has_new_challenge_ = false;
+  bool has_new_echo_ = false;
+};
+
+}  // namespace fieldmesh

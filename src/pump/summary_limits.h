@@ -1,0 +1,62 @@
+// The limits and timers of the exchange of summaries, each with its reason.
+#pragma once
+
+#include "core/base/rate_limiter.h"
+#include "core/limits.h"
+
+namespace fieldmesh {
+
+// ---- Publishing ----
+
+/// How often a pump compares its controllers with its last summary, and selects its links.
+inline constexpr Duration kSummaryInterval = 1s;
+/// How often it checks whether the last awaited controller has confirmed a new state.
+inline constexpr Duration kConfirmationPollInterval = 20ms;
+/// A table without a change for this long names only controllers that are off or cut off.
+inline constexpr Duration kSummaryStableTime = 2s;
+/// Even an unstable table is published after one reading interval.
+inline constexpr Duration kMaxSummaryDelay = 31s;
+/// Every link carries every summary, so these intervals are multiplied by the number of pumps. The
+/// load of a link then does not depend on that number.
+inline constexpr Duration kPublishIntervalPerPump = 250ms;
+inline constexpr Duration kStatusIntervalPerPump = 5s;
+inline constexpr Duration kHeartbeatIntervalPerPump = 20s;
+inline constexpr int kPublishBurstCount = 3;
+/// Larger changes to a table replace its attachment.
+inline constexpr std::size_t kMaxInlineChangeBytes = 300;
+/// A controller with a route to its pump sends a segment more often.
+inline constexpr Duration kControllerSilenceTime = kKeepaliveInterval * 5 / 4 + 5s;
+
+// ---- Freshness ----
+
+/// The bounds of the wait for the answer to a challenge, which follows the costliest route.
+inline constexpr Duration kMinChallengeTimeout = 7s;
+inline constexpr Duration kMaxChallengeTimeout = 60s;
+/// A pump that has not answered a roll call for this long is unreachable.
+inline constexpr Duration kRollCallTimeout = 60s;
+
+// ---- Links ----
+
+inline constexpr Duration kLinkKeepaliveInterval = 20s;
+/// Three keepalives. It is no shorter than kRollCallTimeout, so a dead pump's last summary is too
+/// old to answer the roll call that follows.
+inline constexpr Duration kLinkTimeout = 65s;
+/// The bounds of a link's retransmission timeout, which the route's round trip is added to.
+inline constexpr Duration kMinSummaryTimeout = 1s;
+inline constexpr Duration kMaxSummaryTimeout = 30s;
+/// Acknowledgements wait this long for others to share their segment.
+inline constexpr Duration kVersionListDelay = 700ms;
+/// A link sends one chunk of an attachment in this many frame times.
+inline constexpr int kChunkFrameTimes = 20;
+/// How long the direct link to an overdue pump is tried, and how long until the next attempt. Its
+/// route may take a search of the whole mesh.
+inline constexpr Duration kDirectLinkTime = 2min;
+inline constexpr Duration kDirectLinkInterval = 1h;
+
+// ---- What a stolen pump can make the others store ----
+
+/// 250,000 devices, and 65,536 revoked ones.
+inline constexpr std::size_t kMaxSummaryEntryCount = 320'000;
+inline constexpr std::size_t kMaxAttachmentBytes = 8 * kMaxSummaryEntryCount;
+
+}  // namespace fieldmesh

@@ -1,0 +1,70 @@
+// Floods the latest signed summary of each pump to all others, over a few links for each pump.
+//
+// Each pump links to the two nearest pumps of a lower id. It has routes to the two lowest ids, so
+// those exist, and no single dead or stolen pump can split the overlay.
+#pragma once
+
+#include "pump/attachment_exchange.h"
+
+namespace fieldmesh {
+
+class OverlayListener {
+ public:
+  /// The root has certified `pump_id` as a pump.
+  virtual void handle_pump(NodeId pump_id) = 0;
+  /// `summary` is verified, and later than any other of its pump, which may be this pump.
+  virtual void handle_summary(const SignedSummary& summary) = 0;
+  virtual void handle_attachment() = 0;
+  virtual void handle_link_loss(NodeId pump_id) = 0;
+
+ protected:
+  ~OverlayListener() = default;
+};
+
+class SummaryOverlay {
+ public:
+  SummaryOverlay(const TransportContext& context, const VerificationKey& own_key,
+                 OverlayListener& listener);
+  SummaryOverlay(const SummaryOverlay&) = delete;
+  SummaryOverlay& operator=(const SummaryOverlay&) = delete;
+
+  void handle_segment(NodeId origin, ByteView segment);
+  void publish_summary(SignedSummary summary) { store_summary(std::move(summary), kNoNode); }
+  /// Links to `pump_id` for a while, in case several other pumps withhold its summaries.
+  void open_direct_link(NodeId pump_id);
+  /// A new state often means that a partition has healed.
+  void handle_state_change();
+  void run_timers();
+  Instant get_deadline() const;
+
+  /// Returns null if there is none.
+  const SignedSummary* find_summary(NodeId pump_id) const;
+  AttachmentExchange& get_attachments() { return attachments_; }
+  bool has_live_link() const;
+  /// The least time between two summaries of one pump, beyond a burst.
+  Duration get_publish_interval() const;
+
+ private:
+  SummaryLink& get_or_create_link(NodeId pump_id);
+  void handle_introduction(NodeId origin, const PumpIntroduction& introduction);
+  void handle_fragment(SummaryLink& link, const SummaryFragment& fragment);
+  void store_summary(SignedSummary summary, NodeId source);
+  std::map<NodeId, LinkRole> choose_links();
+  void maintain_links();
+
+  const TransportContext& context_;
+  OverlayListener& listener_;
+  KnownPumps pumps_;
+  SummaryLinks links_;
+  AttachmentExchange attachments_{context_, links_};
+  /// When each direct link was opened.
+  std::map<NodeId, Instant> direct_links_;
+  /// For each pump, when the token bucket of its summaries is full again.
+  std::map<NodeId, Instant> buckets_;
+  Instant maintain_at_{};
+  Instant run_at_{};
+  /// The link that has sent last.
+  NodeId last_link_id_{};
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,214 @@
+#include "pump/summary_publisher.h"
+
+#include <utility>
+
+namespace fieldmesh {
+namespace {
+
+/// Merged confirmations are not repeated, so the pump asks the controllers that they have left out.
+constexpr Duration kFirstSolicitationTimeout = 2s;
+constexpr Duration kSolicitationStallTime = 400ms;
+/// More unconfirmed controllers than this have not received the key yet, or are cut off.
+constexpr std::size_t kMaxSolicitedCount = 128;
+constexpr unsigned kMaxSolicitationRoundCount = 4;
+
+}  // namespace
+
+SummaryPublisher::SummaryPublisher(const PumpContext& context, SummarySource source,
+                                   const DeviceSigner& signer, SummaryOverlay& overlay,
+                                   FreshnessTracker& freshness)
+    : context_(context),
+      source_(std::move(source)),
+      signer_(signer),
+      overlay_(overlay),
+      freshness_(freshness),
+      started_at_(context.clock.get_time()),
+      digest_(context.revocations.get_state().digest),
+      summary_{.pump_id = context.identity.get_id()},
+      version_origin_(
+          std::clamp<std::int64_t>(context.wall_clock.get_wall_time().time_since_epoch().count() -
+                                       started_at_.time_since_epoch() / 1ms,
+                                   1, kMaxSummaryVersion / 2)) {}
+
+PumpStatus SummaryPublisher::build_status() const {
+  PumpStatus status = source_.build_status();
+  status.host = host_status_;
+  return status;
+}
+
+void SummaryPublisher::set_missing_ids(std::vector<NodeId> ids) {
+  missing_ids_ = std::move(ids);
+  // The receivers never forget an id, but a full list may hide others.
+  const bool is_news =
+      !std::ranges::includes(summary_.missing_ids, missing_ids_) ||
+      (summary_.missing_ids.size() == kMaxMissingIdCount && summary_.missing_ids != missing_ids_);
+  if (is_news && !outdated_since_) outdated_since_ = table_changed_at_ = get_time();
+}
+
+void SummaryPublisher::skip_version(SummaryVersion version) {
+  version_origin_ = std::max(version_origin_, version + 1);
+  is_version_due_ = true;
+}
+
+void SummaryPublisher::handle_state_change() {
+  const StateDigest& digest = context_.revocations.get_state().digest;
+  if (std::exchange(digest_, digest) == digest) return;
+  state_changed_at_ = context_.wall_clock.get_wall_time();
+  has_published_result_ = false;
+  outdated_since_ = table_changed_at_ = get_time();
+  solicit_at_ = get_time() + kFirstSolicitationTimeout;
+  solicitation_count_ = 0;
+  refresh_at_ = {};
+  publish_at_ = get_time();
+}
+
+void SummaryPublisher::refresh_table() {
+  const Instant now = get_time();
+  refresh_at_ = now + kSummaryInterval;
+  ConfirmationTable table = source_.build_table();
+  if (std::exchange(table_digest_, digest_) != digest_ || table != table_) {
+    table_ = std::move(table);
+    ++table_revision_;
+    table_changed_at_ = now;
+    if (!outdated_since_) outdated_since_ = now;
+  }
+  const WallTime silent_before = state_changed_at_.value_or(WallTime{}) -
+                                 std::chrono::floor<WallTime::duration>(kControllerSilenceTime);
+  awaited_ids_.clear();
+  for (const TableEntry& entry : table_) {
+    if (!entry.is_confirmed() && (!has_listened() || entry.get_last_seen_time() >= silent_before))
+      awaited_ids_.push_back(entry.id);
+  }
+  is_result_due_ = !has_published_result_ && awaited_ids_.empty();
+  // Later, the periodic refresh is fast enough.
+  const bool is_recent = solicit_at_ != kNever;
+  poll_at_ = is_recent && !awaited_ids_.empty() ? now + kConfirmationPollInterval : kNever;
+}
+
+void SummaryPublisher::poll_confirmations() {
+  const Instant now = get_time();
+  poll_at_ = now + kConfirmationPollInterval;
+  // A few awaited controllers are all checked, and otherwise only as many as have confirmed.
+  const std::size_t previous_count = awaited_ids_.size();
+  if (previous_count <= 4 * kMaxSolicitedCount || now >= solicit_at_)
+    std::erase_if(awaited_ids_, source_.is_confirmed);
+  while (!awaited_ids_.empty() && source_.is_confirmed(awaited_ids_.back()))
+    awaited_ids_.pop_back();
+  if (awaited_ids_.empty()) return refresh_table();
+  if (solicitation_count_ == 0 && previous_count - awaited_ids_.size() > awaited_ids_.size() / 8)
+    solicit_at_ = std::max(solicit_at_, now + kSolicitationStallTime);
+  if (now >= solicit_at_) solicit_confirmations();
+}
+
+void SummaryPublisher::solicit_confirmations() {
+  if (awaited_ids_.size() > kMaxSolicitedCount) {
+    solicit_at_ = get_time() + kSolicitationStallTime;
+  } else {
+    std::ranges::rotate(awaited_ids_,
+                        std::ranges::find_if_not(awaited_ids_, source_.solicit_confirmation));
+    solicit_at_ = get_time() + compute_backoff(kMinSummaryTimeout, solicitation_count_++, 1min);
+  }
+  const auto state_age =
+      context_.wall_clock.get_wall_time() - state_changed_at_.value_or(WallTime{});
+  if (solicitation_count_ == kMaxSolicitationRoundCount ||
+      std::chrono::abs(state_age) > kMaxSummaryDelay)
+    solicit_at_ = kNever;
+}
+
+void SummaryPublisher::refresh_status(int pump_count) {
+  const bool has_host_change = host_status_ != status_.host;
+  if (is_status_due_ || (get_time() < status_at_ && !has_host_change)) return;
+  status_at_ = get_time() + pump_count * kStatusIntervalPerPump;
+  is_status_due_ = build_status() != status_;
+}
+
+bool SummaryPublisher::is_table_due() const {
+  if (!outdated_since_) return false;
+  const Instant now = get_time();
+  // Most changes of an unstable table are about to be reversed.
+  return is_result_due_ || now >= table_changed_at_ + kSummaryStableTime ||
+         now >= *outdated_since_ + kMaxSummaryDelay;
+}
+
+bool SummaryPublisher::is_summary_due(int pump_count) const {
+  const bool has_new_fact = summary_.is_unconfirmed != context_.network.is_state_unconfirmed() ||
+                            summary_.has_listened != has_listened();
+  return is_version_due_ || has_new_fact || is_table_due() || is_status_due_ ||
+         freshness_.is_summary_due() ||
+         get_time() >= published_at_ + pump_count * kHeartbeatIntervalPerPump;
+}
+
+void SummaryPublisher::run_timers(int pump_count) {
+  const Instant now = get_time();
+  if (now >= refresh_at_) {
+    refresh_table();
+    refresh_status(pump_count);
+  } else if (now >= poll_at_) {
+    poll_confirmations();
+  }
+  publish_at_ = kNever;
+  if (!overlay_.has_live_link() || !(is_result_due_ || is_summary_due(pump_count))) return;
+  const Duration interval = overlay_.get_publish_interval();
+  // An operator's order limits the rate of results.
+  if (!is_result_due_) {
+    publish_at_ = std::max(bucket_full_at_ - (kPublishBurstCount - 1) * interval,
+                           published_at_ + interval / kPublishBurstCount);
+    if (now < publish_at_) return;
+    bucket_full_at_ = std::max(bucket_full_at_, now) + interval;
+  }
+  publish_at_ = kNever;
+  publish_summary();
+}
+
+Instant SummaryPublisher::get_deadline() const {
+  return std::min({refresh_at_, poll_at_, publish_at_});
+}
+
+void SummaryPublisher::attach_table() {
+  summary_.table_changes = encode_table_changes(base_table_, table_);
+  summary_.has_table = summary_.table_changes.size() <= kMaxInlineChangeBytes;
+  if (!summary_.has_table) summary_.table_changes.clear();
+  if (!summary_.has_table && is_table_due()) {
+    // Most unconfirmed controllers soon confirm. While they fit in the summary, it lists them.
+    ConfirmationTable confirmed = table_;
+    for (TableEntry& entry : confirmed) entry.value = TableEntry::kConfirmed;
+    const bool has_few_exceptions =
+        encode_table_changes(confirmed, table_).size() <= kMaxInlineChangeBytes / 8;
+    base_table_ = has_few_exceptions ? confirmed : table_;
+    summary_.table = overlay_.get_attachments().add_content(encode_table_changes({}, base_table_));
+    summary_.table_changes = encode_table_changes(base_table_, table_);
+    summary_.has_table = true;
+  }
+  if (summary_.has_table) outdated_since_.reset();
+}
+
+void SummaryPublisher::publish_summary() {
+  refresh_table();
+  attach_table();
+  if (std::exchange(is_status_due_, false)) {
+    status_ = build_status();
+    summary_.status = overlay_.get_attachments().add_content(encode_pump_status(status_));
+  }
+  published_at_ = get_time();
+  summary_.version = std::max<SummaryVersion>(
+      summary_.version + 1, version_origin_ + published_at_.time_since_epoch() / 1ms);
+  summary_.digest = digest_;
+  summary_.signed_at = context_.wall_clock.get_wall_time();
+  summary_.state_changed_at = state_changed_at_.value_or(WallTime{});
+  summary_.is_unconfirmed = context_.network.is_state_unconfirmed();
+  summary_.has_listened = has_listened();
+  summary_.is_urgent = std::exchange(is_result_due_, false);
+  has_published_result_ |= summary_.is_urgent;
+  summary_.missing_ids = missing_ids_;
+  freshness_.complete_summary(summary_);
+  if (std::exchange(is_version_due_, false))
+    summary_.clock_id = static_cast<std::uint32_t>(context_.generate_u64());
+
+  SignedSummary signed_summary = sign_summary(signer_, summary_);
+  // A faulty deterministic signature would reveal the key.
+  if (!verify_summary(context_.crypto, signer_.get_verification_key(), signed_summary)) return;
+  freshness_.record_own_summary(signed_summary);
+  overlay_.publish_summary(std::move(signed_summary));
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,101 @@
+// Decides when this pump signs a new summary, and what it says.
+#pragma once
+
+#include <functional>
+
+#include "pump/freshness_tracker.h"
+#include "pump/pump_context.h"
+#include "pump/pump_status.h"
+#include "pump/summary_overlay.h"
+
+namespace fieldmesh {
+
+/// What the pump knows about its own controllers.
+struct SummarySource {
+  std::function<ConfirmationTable()> build_table;
+  /// True if the controller's entry in build_table() is confirmed. It takes constant time.
+  std::function<bool(NodeId)> is_confirmed;
+  /// Asks a controller for a segment. Returns false if the mesh has no room for the request.
+  std::function<bool(NodeId)> solicit_confirmation;
+  /// Everything but PumpStatus::host.
+  std::function<PumpStatus()> build_status;
+};
+
+class SummaryPublisher {
+ public:
+  SummaryPublisher(const PumpContext& context, SummarySource source, const DeviceSigner& signer,
+                   SummaryOverlay& overlay, FreshnessTracker& freshness);
+
+  const ConfirmationTable& get_table() const { return table_; }
+  const StateDigest& get_table_digest() const { return table_digest_; }
+  /// Changes with get_table().
+  std::uint64_t get_table_revision() const { return table_revision_; }
+  bool has_listened() const { return get_time() >= started_at_ + kControllerSilenceTime; }
+  std::optional<WallTime> get_state_time() const { return state_changed_at_; }
+  PumpStatus build_status() const;
+
+  /// For a state that was stored before this boot.
+  void set_state_time(WallTime time) { state_changed_at_ = time; }
+  void set_host_status(HostStatus status) { host_status_ = std::move(status); }
+  void set_missing_ids(std::vector<NodeId> ids);
+  /// Another pump holds this summary of an earlier boot, whose clock was ahead.
+  void skip_version(SummaryVersion version);
+  void handle_state_change();
+  void refresh_table();
+  /// `pump_count` includes this pump.
+  void run_timers(int pump_count);
+  Instant get_deadline() const;
+
+ private:
+  Instant get_time() const { return context_.clock.get_time(); }
+  void poll_confirmations();
+  void solicit_confirmations();
+  void refresh_status(int pump_count);
+  bool is_table_due() const;
+  bool is_summary_due(int pump_count) const;
+  void attach_table();
+  void publish_summary();
+
+  const PumpContext& context_;
+  SummarySource source_;
+  const DeviceSigner& signer_;
+  SummaryOverlay& overlay_;
+  FreshnessTracker& freshness_;
+  Instant started_at_;
+  StateDigest digest_;
+  std::optional<WallTime> state_changed_at_;
+  HostStatus host_status_;
+
+  ConfirmationTable table_;
+  StateDigest table_digest_{};
+  std::uint64_t table_revision_ = 0;
+  Instant table_changed_at_{};
+  /// Set while the last summary has an older table, or older missing ids.
+  std::optional<Instant> outdated_since_;
+  std::vector<NodeId> awaited_ids_;
+  /// The last awaited controller of this state has confirmed it, and no summary says so yet.
+  bool is_result_due_ = false;
+  bool has_published_result_ = true;
+  Instant refresh_at_{};
+  Instant poll_at_ = kNever;
+  Instant solicit_at_ = kNever;
+  unsigned solicitation_count_ = 0;
+
+  /// The last summary, and the content of its two attachments.
+  Summary summary_;
+  ConfirmationTable base_table_;
+  PumpStatus status_;
+  std::vector<NodeId> missing_ids_;
+  bool is_status_due_ = false;
+  /// The next summary is the first from `version_origin_`.
+  bool is_version_due_ = true;
+  Instant status_at_{};
+  Instant published_at_{};
+  /// When the token bucket of summaries is full again.
+  Instant bucket_full_at_{};
+  Instant publish_at_ = kNever;
+  /// The version at Instant{}.
+  SummaryVersion version_origin_;
+};
+
+}  // namespace fieldmesh

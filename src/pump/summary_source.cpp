@@ -1,0 +1,86 @@
+#include "pump/summary_source.h"
+
+#include "pump/pump_transport.h"
+#include "pump/store_error.h"
+
+namespace fieldmesh {
+namespace {
+
+using SessionMap = std::map<NodeId, PumpSession>;
+
+/// Five keepalives.
+constexpr std::chrono::minutes kStatusSilenceTime{5};
+
+ConfirmationTable build_confirmation_table(const PumpTransport& transport) {
+  ConfirmationTable table;
+  for (const ControllerStatus& controller : transport.list_controllers()) {
+    if (controller.is_revoked) continue;
+    if (controller.has_current_key) {
+      table.push_back({controller.id, controller.is_moved_away ? TableEntry::kConfirmedAsGuest
+                                                               : TableEntry::kConfirmed});
+    } else {
+      table.push_back(TableEntry::make_unconfirmed(controller.id, controller.last_seen_at));
+    }
+  }
+  return table;
+}
+
+PumpStatus build_pump_status(const PumpTransport& transport, const SessionMap& sessions,
+                             WallTime now) {
+  PumpStatus status;
+  for (const ControllerStatus& controller : transport.list_controllers()) {
+    if (controller.is_revoked || controller.is_moved_away) continue;
+    const NodeId id = controller.id;
+    ++status.controller_count;
+    if (now - controller.last_seen_at > kStatusSilenceTime)
+      status.silent_controllers.push_back(
+          TableEntry::make_unconfirmed(id, controller.last_seen_at));
+    if (controller.battery_percent && *controller.battery_percent <= kLowBatteryPercent)
+      status.low_batteries.push_back({id, *controller.battery_percent});
+
+    // Most valves are closed and have no command, which takes no access to the store to tell.
+    const ControllerRecord& record = sessions.at(id).get_record().value();
+    if (!record.valve.opening && !record.is_valve_in_doubt && controller.queued_command_count == 0)
+      continue;
+    ValveState valve{ValvePosition::kUnknown};
+    if (!record.is_valve_in_doubt) try_store_access([&] { valve = transport.get_valve_state(id); });
+    if (valve.position == ValvePosition::kOpen && valve.closes_at) {
+      status.open_valves.push_back(TableEntry::make_unconfirmed(id, *valve.closes_at));
+    } else if (valve.position != ValvePosition::kClosed) {
+      status.unknown_valves.push_back({id});
+    }
+  }
+  return status;
+}
+
+}  // namespace
+
+SummarySource make_summary_source(PumpTransport& transport, const PumpContext& context,
+                                  const SessionMap& sessions) {
+  return {.build_table = [&transport] { return build_confirmation_table(transport); },
+          .is_confirmed =
+              [&context, &sessions](NodeId id) {
+                return sessions.at(id).get_record().value().state_digest ==
+                       context.revocations.get_state().digest;
+              },
+          .solicit_confirmation =
+              [&transport, &context](NodeId id) {
+                return transport.send_ping(id) || context.network.has_segment_capacity();
+              },
+          .build_status =
+              [&transport, &context, &sessions] {
+                return build_pump_status(transport, sessions, context.wall_clock.get_wall_time());
+              }};
+}
+
+void handle_confirmation_batch(const PumpContext& context, SessionMap& sessions, ByteView segment) {
+  Reader reader(find_confirmation_entries(segment, context.revocations.get_state().digest));
+  while (!reader.is_complete()) {
+    const auto session = sessions.find(reader.read_node_id());
+    const auto tag = reader.read_array<ConfirmationTag>();
+    if (session != sessions.end() && !context.is_either_revoked(session->first))
+      session->second.handle_state_confirmation(tag);
+  }
+}
+
+}  // namespace fieldmesh

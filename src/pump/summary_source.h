@@ -1,0 +1,19 @@
+// Reads what a pump's summary says about its controllers from their sessions.
+#pragma once
+
+#include "pump/pump_session.h"
+#include "pump/summary_publisher.h"
+
+namespace fieldmesh {
+
+class PumpTransport;
+
+/// `transport` owns `context` and `sessions`, and outlives the result.
+SummarySource make_summary_source(PumpTransport& transport, const PumpContext& context,
+                                  const std::map<NodeId, PumpSession>& sessions);
+
+/// Passes each entry of a SegmentType::kStateConfirmations to its session.
+void handle_confirmation_batch(const PumpContext& context, std::map<NodeId, PumpSession>& sessions,
+                               ByteView segment);
+
+}  // namespace fieldmesh

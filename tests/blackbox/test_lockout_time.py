@@ -1,0 +1,47 @@
+"""`rotations[].lockout_s` of a simulation is the time of the product's own answer."""
+
+import json
+
+import pytest
+
+SCENARIO = """
+seed = 1
+warmup_s = 40
+duration_s = 120
+drain_s = 10
+
+[field]
+node_count = 120
+pump_count = 3
+width_m = 2400
+height_m = 700
+
+[[event]]
+at_s = 100
+action = "rotate"
+via = { near = [0, 0], count = 1 }
+"""
+KILL_EVENT = """
+[[event]]
+at_s = {}
+action = "kill"
+nodes = {{ near = [0, 700], count = 1 }}
+"""
+
+
+@pytest.mark.parametrize("killed_at_s, is_answered", [(None, True), (1, True), (99, False)])
+def test_only_a_device_that_was_already_silent_is_not_waited_for(
+    run_fieldmesh, tmp_path, killed_at_s, is_answered
+):
+    header, rotation_event = SCENARIO.split("[[event]]")
+    kill_event = KILL_EVENT.format(killed_at_s) if killed_at_s else ""
+    path = tmp_path / "scenario.toml"
+    path.write_text(f"{header}{kill_event}[[event]]{rotation_event}")
+
+    report = json.loads(run_fieldmesh("sim", path, "--json").stdout)
+
+    (rotation,) = report["rotations"]
+    if is_answered:
+        assert rotation["adoption_s"]["max"] < rotation["lockout_s"] < 5
+    else:
+        assert rotation["lockout_s"] == pytest.approx(report["end_s"] - 100, abs=0.001)
