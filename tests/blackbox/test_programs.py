@@ -10,7 +10,7 @@ from local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 from program_support import ValveLogs, list_results, make_definition
 from test_console import MARKUP, open_console
 from test_console_view import LIST_CLIPPED_ELEMENTS
-from test_wall_clock import FakeClock
+from test_wall_clock import DAY_S, FakeClock
 
 browser = test_console.browser
 
@@ -120,6 +120,24 @@ def test_run_that_the_station_has_missed_raises_an_alarm(logs, station):
     assert wait_for_finished_run(station)["counts"] == {"missed": 2}
     assert "2 missed" in wait_until(lambda: station.get_alarms().get("program_incomplete"))
     assert station.get_valve_commands() == []
+
+
+def test_wrong_clock_neither_waters_nor_uses_up_a_start(logs, station):
+    def list_runs():
+        return station.get_json("programs/runs")["runs"]
+
+    clock = FakeClock(station)
+    clock.start_server()
+    station.post_json("programs", **make_definition(("South", 600), delay_s=3600))
+    clock.set_offset(3 * DAY_S)
+    wait_until(lambda: [run["state"] for run in list_runs()] == ["incomplete"] * 3)
+    clock.set_offset(-(time.time() // DAY_S - 10) * DAY_S + 3600)
+    assert "before 2020" in wait_until(lambda: station.get_alarms().get("program_failed"))
+    assert station.get_valve_commands(THIEF) == []
+    clock.set_offset(0)
+    wait_until(lambda: list_runs() == [], timeout_s=20)
+    clock.set_offset(3600)
+    wait_until(lambda: logs.is_open(THIEF))
 
 
 def test_restored_backup_does_not_repeat_a_run(logs, station, tmp_path):

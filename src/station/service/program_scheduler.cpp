@@ -13,6 +13,8 @@ namespace {
 
 /// A start that is older gets no run, and a run that is older raises no alarm.
 constexpr std::chrono::days kRunLookback{7};
+/// A host without a battery for its clock starts in 1970.
+constexpr std::chrono::sys_days kMinProgramTime = std::chrono::year(2020) / 1 / 1;
 
 void finish_run(ProgramStore& store, ProgramRun& run, WateringResult result) {
   for (RunBatch& batch : run.batches) {
@@ -21,6 +23,25 @@ void finish_run(ProgramStore& store, ProgramRun& run, WateringResult result) {
     }
   }
   store.update_run(run, /*is_finished=*/true);
+}
+
+/// A clock that was ahead has recorded starts as missed that are still to come.
+void delete_premature_runs(ProgramStore& store, const std::string& name, WallTime now) {
+  const auto is_missed = [](const RunBatch& batch) {
+    return std::ranges::all_of(batch.valves, [](const RunValve& valve) {
+      return valve.result == WateringResult::kMissed;
+    });
+  };
+  // One run is enough to read while the clock is right.
+  for (std::size_t count = 1;; count *= 8) {
+    const std::vector<StoredRun> runs = store.load_runs(name, count);
+    if (runs.size() == count && runs.back().run.occurrence.time > now) continue;
+    for (const auto& [run, is_finished] : runs) {
+      if (is_finished && run.occurrence.time > now && std::ranges::all_of(run.batches, is_missed))
+        store.delete_run(run);
+    }
+    return;
+  }
 }
 
 std::optional<std::string> describe_run_failures(const ProgramRun& run, const SiteIndex& sites) {
@@ -111,6 +132,7 @@ void ProgramScheduler::abandon_lost_runs(ProgramStore& store,
       finish_run(store, run, WateringResult::kUnknown);
   }
   for (const StoredProgram& stored : programs) {
+    if (now < kMinProgramTime) break;
     if (stored.is_restored || stored.effective_at > now) {
       store.set_effective_time(stored.program.name, now);
     } else if (stored.effective_at < lost_at) {
@@ -124,6 +146,8 @@ void ProgramScheduler::start_due_runs(ProgramStore& store, const StoredProgram& 
   if (stored.is_paused) return;
   const Program& program = stored.program;
   const WallTime now = get_system_time();
+  if (now < kMinProgramTime) throw std::runtime_error("the clock is before 2020; set it");
+  delete_premature_runs(store, program.name, now);
   for (const Occurrence& occurrence :
        list_occurrences(program, std::max(stored.effective_at, now - kRunLookback), now)) {
     if (store.has_run(program.name, occurrence)) continue;

@@ -150,6 +150,11 @@ void ProgramStore::update_run(const ProgramRun& run, bool is_finished) {
       to_bytes(run.occurrence.local_time));
 }
 
+void ProgramStore::delete_run(const ProgramRun& run) {
+  database_.execute_statement("DELETE FROM runs WHERE program = ? AND local_time = ?",
+                              to_bytes(run.program_name), to_bytes(run.occurrence.local_time));
+}
+
 std::vector<StoredRun> ProgramStore::load_runs(const std::optional<std::string>& name,
                                                std::size_t max_count) const {
   const std::string key = name.value_or("/");

@@ -43,6 +43,7 @@ class ProgramStore {
   void insert_run(const ProgramRun& run);
   /// Leaves `is_stopped` as it is.
   void update_run(const ProgramRun& run, bool is_finished);
+  void delete_run(const ProgramRun& run);
   /// Newest first.
   std::vector<StoredRun> load_runs(const std::optional<std::string>& name,
                                    std::size_t max_count) const;
