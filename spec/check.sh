@@ -9,6 +9,11 @@ readonly CASES='
 NONE none 3 1 0
 NONE none 3 0 1
 NONE none 2 3 2
+NO_HONEST_PUMP none 2 2 1
+SEAL_FOR_REVOKED secrecy 2 2 1
+OPEN_SEAL_IN_OTHER_STATE secrecy 2 2 1
+RANK_FINAL_KEY_BY_COMMITMENT finality 2 2 1
+OPEN_SEAL_ONLY_WITHOUT_KEY convergence 2 2 1
 WRAP_FOR_REVOKED secrecy 2 2 1
 CHECK_SENDER_BEFORE_MERGE secrecy 2 2 1
 REUSE_KEY_AFTER_MERGE secrecy 2 2 1
@@ -49,7 +54,7 @@ check_case() {
     echo "FAILED: mutation $mutation: expected violation '$expected', got '$actual'"
     return 1
   fi
-  printf 'ok: mutation %-25s size %s  violation %-15s %9s states\n' "$mutation" "$3/$4/$5" \
+  printf 'ok: mutation %-28s size %s  violation %-15s %9s states\n' "$mutation" "$3/$4/$5" \
     "$actual" "$(awk '/states, stored/ { print $1 }' pan.log)"
 }
 

@@ -23,7 +23,7 @@
 /* The same bit names the token that the order reveals. A forgery may carry any revealed token. */
 #define NO_TOKEN 0
 
-/* A key packs its rank (1 or 2), the state that it is bound to and the thieves that know it. */
+/* A key packs its rank (1 or 2, or FINAL_RANK), the state that it is bound to and the thieves that know it. */
 #define NO_KEY 0
 #define make_key(rank, state, thieves) ((rank) << 4 | (state) << 2 | (thieves))
 #define get_rank(key) ((key) >> 4)
@@ -31,6 +31,12 @@
 #define get_informed_thieves(key) ((key) & 3)
 #define is_key_for(key, state) ((key) != NO_KEY && get_bound_state(key) == (state))
 #define INITIAL_KEY make_key(2, 0, ALL_THIEVES)
+
+/* Each order names the final key of the operator's state: THIEF_A, and then ALL_THIEVES. Node 0 and
+ * both thieves are pumps. */
+#define FINAL_RANK 3
+#define has_final_key(state) (((state) & THIEF_A) != 0)
+#define is_final_key(key) (get_rank(key) == FINAL_RANK)
 
 typedef Node {
   /* Durable. */
@@ -50,6 +56,7 @@ Node nodes[NODE_COUNT];
 byte signed_orders;
 byte attacks_left = ATTACK_COUNT;
 byte crashes_left = CRASH_COUNT;
+byte leaked_key_thieves; /* Those that got the last order's final key in another state. */
 bool is_calm; /* No further order, attack or fault occurs. */
 
 #define self nodes[index]
@@ -72,10 +79,35 @@ bool is_calm; /* No further order, attack or fault occurs. */
 #define matches_state(node, offer) is_key_for(offer, node.state)
 #endif
 
-#if defined(MUTATE_KEEP_FIRST_KEY)
+#ifdef MUTATE_SEAL_FOR_REVOKED
+#define get_seal_receivers(state) ALL_THIEVES
+#else
+#define get_seal_receivers(state) get_unrevoked_thieves(state)
+#endif
+#define make_final_key(state) \
+  make_key(FINAL_RANK, state, get_seal_receivers(state) | ((state) == ALL_THIEVES) * leaked_key_thieves)
+
+/* NO_HONEST_PUMP breaks no rule: it describes a partition, which must still agree on some key. */
+#ifdef MUTATE_NO_HONEST_PUMP
+#define HAS_HONEST_PUMP false
+#else
+#define HAS_HONEST_PUMP true
+#endif
+
+#ifdef MUTATE_OPEN_SEAL_ONLY_WITHOUT_KEY
+#define may_open_seal(node) (has_final_key(node.state) && !has_current_key(node))
+#else
+#define may_open_seal(node) (has_final_key(node.state) && !is_final_key(get_current_key(node)))
+#endif
+
+#if defined(MUTATE_RANK_FINAL_KEY_BY_COMMITMENT)
+/* A thief can grind a commitment that is better than that of the final key. */
+#define get_commitment_rank(key) (is_final_key(key) -> 3 : 2 * get_rank(key))
+#define outranks(offer, current) (get_commitment_rank(offer) > get_commitment_rank(current))
+#elif defined(MUTATE_KEEP_FIRST_KEY)
 #define outranks(offer, current) false
 #elif defined(MUTATE_KEEP_LAST_KEY)
-#define outranks(offer, current) (get_rank(offer) != get_rank(current))
+#define outranks(offer, current) (get_rank(offer) != get_rank(current) && !is_final_key(current))
 #else
 #define outranks(offer, current) (get_rank(offer) > get_rank(current))
 #endif
@@ -115,7 +147,7 @@ bool is_calm; /* No further order, attack or fault occurs. */
 /* ---- Properties ---- */
 
 /* Spin prints the asserted expression, so check.sh identifies a violation by these names. */
-hidden byte secrecy, monotonicity, authenticity, bounded_forgery;
+hidden byte secrecy, monotonicity, finality, authenticity, bounded_forgery;
 
 inline check_property(property, condition) {
   property = (condition);
@@ -128,7 +160,8 @@ inline check_secrecy(checked_key) {
 }
 
 #define agrees_with_first(node) \
-  (has_current_key(node) && node.state == nodes[0].state && node.key == nodes[0].key)
+  (has_current_key(node) && node.state == nodes[0].state && node.key == nodes[0].key && \
+   (is_final_key(node.key) || !has_final_key(node.state) || !HAS_HONEST_PUMP))
 
 bool is_converged = true;
 hidden byte scan_index;
@@ -149,6 +182,7 @@ ltl convergence { <>[] (is_calm && is_converged) }
 inline adopt_key(new_key) {
   check_property(monotonicity,
                  get_epoch(get_bound_state(new_key)) >= get_epoch(get_bound_state(self.key)));
+  check_property(finality, !is_final_key(get_current_key(self)));
   self.key = new_key | get_wrap_receivers(self);
   check_secrecy(self.key);
   update_convergence()
@@ -224,6 +258,17 @@ proctype run_node(byte index) {
 end:
   do
   :: d_step { !is_idle(self) -> process_pending() }
+  :: d_step {
+       index == 0 && HAS_HONEST_PUMP && is_idle(self) && may_open_seal(self) ->
+       adopt_key(make_final_key(self.state))
+     }
+#ifdef MUTATE_OPEN_SEAL_IN_OTHER_STATE
+  :: d_step {
+       index == 0 && self.state == THIEF_B && !has_current_key(self) ->
+       leaked_key_thieves = get_wrap_receivers(self);
+       adopt_key(make_key(2, self.state, HONEST))
+     }
+#endif
   :: d_step { crashes_left > 0 -> restart_node() }
   :: d_step { /* A restart with an empty disk. */
        crashes_left > 0 -> restart_node();
@@ -291,6 +336,12 @@ end:
        attacks_left > 0 && is_idle(self) && may_adopt(self, make_thief_key(0), thief) ->
        attacks_left--;
        adopt_key(make_thief_key(0))
+     }
+  :: d_step { /* A stolen pump releases the final key whenever it likes. */
+       attacks_left > 0 && is_idle(self) && has_final_key(self.state) &&
+       may_adopt(self, make_final_key(self.state), thief) ->
+       attacks_left--;
+       adopt_key(make_final_key(self.state))
      }
   od
 }

@@ -39,6 +39,7 @@ Authority::Authority(const RootSecret& root_secret, OrderLedger ledger)
           crypto_.compute_prf(root_secret, {to_bytes(kInitialEpochKeyLabel)}))),
       token_chain_(root_key_, take_prefix<TokenChain::SecretValue>(
                                   crypto_.compute_prf(root_secret, {to_bytes(kTokenChainLabel)}))),
+      final_key_issuer_(crypto_, root_secret, signing_key_),
       ledger_(std::move(ledger)) {}
 
 Identity Authority::issue_identity(Entropy& entropy, NodeId id, Role role, NodeId pump_id) const {
@@ -53,6 +54,15 @@ Identity Authority::derive_identity(const Site& site) const {
 
 PublicKey Authority::derive_public_key(NodeId id) const {
   return crypto_.derive_public_key(derive_private_key(id));
+}
+
+void Authority::set_pump_sites(std::span<const Site> sites) {
+  PumpKeys pumps;
+  for (const Site& site : sites) {
+    if (site.role == Role::kPump && !site.is_spare)
+      pumps[site.id] = site.public_key ? *site.public_key : derive_public_key(site.id);
+  }
+  set_pumps(std::move(pumps));
 }
 
 Result<SignedOrder> Authority::sign_revocation(std::span<const NodeId> ids) {
@@ -88,18 +98,21 @@ Result<SignedOrder> Authority::sign_cumulative_rotation(
   FIELDMESH_TRY(next.record_rotation(rotation_count.value_or(next.get_rotation_count() + 1)));
   FIELDMESH_TRY(next.record_cumulative_order());
   ledger_ = std::move(next);
-  return sign_order(ledger_.get_revoked_ids(), ledger_.get_assignments());
+  return sign_order(ledger_.get_revoked_ids(),
+                    ledger_.fits_in_one_order() ? ledger_.get_assignments() : AssignmentRecord{});
 }
 
 Result<std::vector<SignedOrder>> Authority::sign_cumulative_orders(
     std::optional<std::uint32_t> rotation_count) {
   std::vector<SignedOrder> orders;
-  if (ledger_.fits_in_one_order()) {
-    FIELDMESH_TRY_ASSIGN(orders.emplace_back(), sign_cumulative_rotation(rotation_count));
-    return orders;
-  }
   const AssignmentRecord& assignments = ledger_.get_assignments();
   FIELDMESH_TRY(check_order_size(assignments.table, assignments.standbys, assignments.order_ids));
+  if (ledger_.get_revoked_ids().size() <= kMaxOrderIdCount) {
+    FIELDMESH_TRY_ASSIGN(orders.emplace_back(), sign_cumulative_rotation(rotation_count));
+    if (!ledger_.fits_in_one_order())
+      orders.push_back(sign_order(assignments.order_ids, assignments));
+    return orders;
+  }
   for (const LiveOrder& live_order : ledger_.get_live_orders()) {
     // A live order that was recovered from overlapping orders may exceed kMaxOrderIdCount.
     for (NodeIdSet remaining_ids = live_order.ids; !remaining_ids.empty();) {
@@ -161,6 +174,13 @@ SignedOrder Authority::sign_order(const NodeIdSet& ids, const AssignmentRecord& 
   }
   ByteVector packed_words;
   pack_order_contents(contents, packed_words);
+  std::vector<KeySeal> seals;
+  if (final_key_issuer_.has_pumps()) {
+    const FinalKey final_key = derive_final_key();
+    seals = final_key_issuer_.seal_key(crypto_, ledger_, final_key, contents.count_seal_capacity());
+    contents.final_key = make_final_key_tag(final_key.state_digest, final_key.key.commitment);
+    contents.seals = seals;
+  }
   order.bytes.resize(contents.get_layout().get_total_size());
   encode_order(crypto_, *this, contents, order.bytes);
   return order;

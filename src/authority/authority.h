@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "authority/final_key_issuer.h"
 #include "authority/order_ledger.h"
 #include "authority/token_chain.h"
 #include "core/epoch/order.h"
@@ -46,6 +47,13 @@ class Authority final : private RootSigner {
   /// Returns the public key that derive_identity() gives `id` if its site has none.
   PublicKey derive_public_key(NodeId id) const;
 
+  /// Later orders seal their final key for some of `pumps`. Without a pump they name no final key.
+  void set_pumps(PumpKeys pumps) { final_key_issuer_.set_pumps(std::move(pumps)); }
+  /// The same for the pumps in `sites` that are not spares.
+  void set_pump_sites(std::span<const Site> sites);
+  /// Returns the final key of the ledger's state.
+  FinalKey derive_final_key() const { return final_key_issuer_.derive_key(crypto_, ledger_); }
+
   /// `ids` may be unsorted, repeated or already revoked. Refuses to exceed kMaxRevokedCount.
   [[nodiscard]] Result<SignedOrder> sign_revocation(std::span<const NodeId> ids);
   /// Replaces the assignment table, and revokes `revoked_ids` in the same order. `redundant_ids` is
@@ -57,12 +65,12 @@ class Authority final : private RootSigner {
   [[nodiscard]] Result<SignedOrder> sign_standbys(const StandbyMap& standbys);
   /// Raises the rotation count to `rotation_count`, by default by one.
   [[nodiscard]] Result<SignedOrder> sign_rotation(std::optional<std::uint32_t> rotation_count = {});
-  /// As sign_rotation(), but also lists every revoked id and assignment, and so replaces all
-  /// earlier orders.
+  /// As sign_rotation(), but also lists every revoked id, and so replaces all earlier revocations.
+  /// It has the assignment table if OrderLedger::fits_in_one_order().
   [[nodiscard]] Result<SignedOrder> sign_cumulative_rotation(
       std::optional<std::uint32_t> rotation_count = {});
-  /// As sign_cumulative_rotation() if the state fits in one order. Otherwise signs every live order
-  /// again, and then a rotation with the assignment table.
+  /// As sign_cumulative_rotation(), followed by the assignment table if that order lacks it. If one
+  /// order cannot list every id, signs every live order again, and then a rotation with the table.
   [[nodiscard]] Result<std::vector<SignedOrder>> sign_cumulative_orders(
       std::optional<std::uint32_t> rotation_count = {});
 
@@ -79,6 +87,7 @@ class Authority final : private RootSigner {
   RootPublicKey root_key_;
   SymmetricKey initial_epoch_key_;
   TokenChain token_chain_;
+  FinalKeyIssuer final_key_issuer_;
   OrderLedger ledger_;
 };
 

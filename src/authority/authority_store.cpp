@@ -50,6 +50,7 @@ Json encode_record(const AssignmentRecord& record) {
           {"version", record.version},
           {"skipped_version_count", record.skipped_version_count},
           {"order_ids", record.order_ids},
+          {"retained_bytes", record.retained_bytes},
           {"previous_tables", previous_tables},
           {"base_version", record.history.base_version},
           {"change_versions", record.history.change_versions},
@@ -62,6 +63,7 @@ AssignmentRecord convert_record(const Json& json) {
                           json.at("skipped_version_count"), json.at("order_ids")};
   for (const Json& table : json.value("previous_tables", Json::array()))
     record.previous_tables.push_back(parse_assignments(table));
+  record.retained_bytes = json.value("retained_bytes", std::size_t{0});
   record.history = {json.value("base_version", record.version),
                     json.value("change_versions", record.history.change_versions),
                     {json.value("ancestor_hashes", record.history.ancestry.hashes)}};
@@ -203,6 +205,7 @@ Result<Authority> unlock_authority(AuthorityState& state, std::string_view passp
   if (has_raw_passphrase) opened = open_with(passphrase);
   FIELDMESH_TRY_ASSIGN(const RootSecret secret, std::move(opened));
   Authority authority(secret, state.ledger);
+  authority.set_pump_sites(state.sites);
   const Secret<32> file_key = derive_file_key(secret);
   const bool has_wrong_mac =
       file && file->mac &&

@@ -108,7 +108,8 @@ std::size_t count_packed_bytes(const NodeIdSet& ids) {
   OrderContents contents{.ids = id_list};
   std::vector<std::uint8_t> buffer;
   pack_order_contents(contents, buffer);
-  return count_stored_bytes(contents.get_layout());
+  return count_stored_bytes(
+      contents.get_layout(OrderLayout::count_extension_bytes(contents.count_seal_capacity())));
 }
 
 NodeIdSet absorb_orders(const CompactionRequest& request) {

@@ -10,8 +10,9 @@ namespace fieldmesh {
 /// Sets `contents.packed_words`, in `buffer`, if that makes the order smaller.
 void pack_order_contents(OrderContents& contents, std::vector<std::uint8_t>& buffer);
 
-/// These return what an order takes of a node's log.
+/// Returns what an order of version 2 takes of a node's log.
 std::size_t count_unpacked_bytes(std::size_t id_count);
+/// Returns the most that a new order takes of it, which it does with as many seals as fit.
 std::size_t count_packed_bytes(const NodeIdSet& ids);
 
 struct CompactionRequest {

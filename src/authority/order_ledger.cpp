@@ -75,11 +75,12 @@ OrderLedger::OrderLedger(std::uint32_t rotation_count, const std::vector<NodeIdS
 
 std::size_t OrderLedger::count_table_bytes() const {
   if (assignments_.version == 0) return 0;
-  return count_stored_bytes(
-      OrderLayout(assignments_.order_ids.size() +
-                      encode_table_words(assignments_.table, assignments_.standbys).size() +
-                      assignments_.history.encode_words().size(),
-                  OrderLayout::kMaxHeaderBytes));
+  return assignments_.retained_bytes +
+         count_stored_bytes(
+             OrderLayout(assignments_.order_ids.size() +
+                             encode_table_words(assignments_.table, assignments_.standbys).size() +
+                             assignments_.history.encode_words().size(),
+                         OrderLayout::kMaxHeaderBytes, OrderLayout::kMaxExtensionBytes));
 }
 
 std::size_t OrderLedger::count_remaining_ids() const {
@@ -187,8 +188,14 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, co
     FIELDMESH_TRY_ASSIGN(listed_ids, next.record_ids(recorded_ids, /*has_table=*/true));
   }
   listed_ids.insert(ids.begin(), ids.end());
-  listed_ids.insert(assignments_.order_ids.begin(), assignments_.order_ids.end());
   const StandbyMap next_standbys = standbys.value_or(assignments_.standbys);
+  // Up to version 0.3.0, a cumulative order listed any number of ids beside its table. If they do
+  // not fit again, nodes keep that order.
+  NodeIdSet repeating_ids = listed_ids;
+  repeating_ids.insert(assignments_.order_ids.begin(), assignments_.order_ids.end());
+  const bool is_retained = assignments_.order_ids.size() > OrderLayout::kMaxWordCount / 2 &&
+                           !check_order_size(table, next_standbys, repeating_ids);
+  if (!is_retained) listed_ids = std::move(repeating_ids);
   FIELDMESH_TRY(check_order_size(table, next_standbys, listed_ids));
   if (table != assignments_.table || next_standbys != assignments_.standbys ||
       assignments_.skipped_version_count != 0) {
@@ -215,6 +222,8 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, co
     if (next.token_index_ == token_index_) next.advance_token_index();
   }
   next.assignments_.order_ids = listed_ids;
+  next.assignments_.retained_bytes =
+      is_retained ? count_table_bytes() : assignments_.retained_bytes;
   *this = std::move(next);
   return listed_ids;
 }
@@ -249,17 +258,18 @@ Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
 }
 
 bool OrderLedger::fits_in_one_order() const {
-  return revoked_ids_.size() <= kMaxOrderIdCount &&
+  if (assignments_.version == 0) return revoked_ids_.size() <= kMaxOrderIdCount;
+  return revoked_ids_.size() <= OrderLayout::kMaxSingleChunkIdCount &&
          check_order_size(assignments_.table, assignments_.standbys, revoked_ids_).has_value();
 }
 
 Result<> OrderLedger::record_cumulative_order() {
-  if (!fits_in_one_order()) {
-    return make_input_error("{} revoked ids and {} moves do not fit in one order",
-                            revoked_ids_.size(), assignments_.table.size());
+  if (revoked_ids_.size() > kMaxOrderIdCount) {
+    return make_input_error("{} revoked ids do not fit in one order; the limit is {}",
+                            revoked_ids_.size(), kMaxOrderIdCount);
   }
   if (!revoked_ids_.empty()) live_orders_ = {{revoked_ids_, count_packed_bytes(revoked_ids_)}};
-  if (assignments_.version != 0) assignments_.order_ids = revoked_ids_;
+  if (assignments_.version != 0 && fits_in_one_order()) assignments_.order_ids = revoked_ids_;
   return {};
 }
 

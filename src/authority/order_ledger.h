@@ -33,6 +33,8 @@ struct AssignmentRecord {
   AssignmentHistory history;
   /// Every later table repeats them.
   StandbyMap standbys;
+  /// What earlier tables take of a node's log for good, because their ids were too many to repeat.
+  std::size_t retained_bytes = 0;
 };
 
 /// A revocation that no later order covers.
@@ -75,7 +77,8 @@ class OrderLedger {
   /// Returns a lower bound on the further ids that can be revoked. An id from kIndexedIdLimit on
   /// counts twice.
   std::size_t count_remaining_ids() const;
-  /// True if one order holds every revoked id and the assignment table.
+  /// True if one order may list every revoked id beside the assignment table, if there is one.
+  /// Every later table repeats the ids of such an order, so they must be few.
   bool fits_in_one_order() const;
 
   /// Returns the ids that the order must list: `ids`, and those of the orders that it replaces.
@@ -92,8 +95,8 @@ class OrderLedger {
   void withdraw_table();
   /// `rotation_count` must exceed the current count.
   [[nodiscard]] Result<> record_rotation(std::uint32_t rotation_count);
-  /// Records an order that lists every revoked id and the assignment table, if there is one.
-  /// Changes nothing if they do not fit in one order.
+  /// Records an order that lists every revoked id, and the assignment table if
+  /// fits_in_one_order(). Changes nothing if the ids exceed kMaxOrderIdCount.
   [[nodiscard]] Result<> record_cumulative_order();
   /// Skips the token indexes that orders signed after the backup have probably used.
   void record_restore();

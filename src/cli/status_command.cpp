@@ -15,6 +15,8 @@ std::string describe_status(const client::Status& status) {
   add_line("Uptime", fmt::format("{:.0f} s", status.uptime_s));
   add_line("Epoch", to_underlying(status.epoch));
   add_line("Key id", status.key_id ? encode_hex(*status.key_id) : "none");
+  if (status.key_id && status.epoch != Epoch{0})
+    add_line("Final key", status.is_key_final ? "yes" : "no");
   if (status.key_suspect != kNoNode) {
     add_line("Warning",
              fmt::format("device {} keeps offering other network keys", status.key_suspect));

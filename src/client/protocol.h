@@ -126,6 +126,7 @@ struct Status {
   double uptime_s = 0;
   Epoch epoch{};
   std::optional<KeyId> key_id;  // Empty while the node has no key for `epoch`.
+  bool is_key_final = false;
   std::uint32_t revoked_count = 0;
   std::uint32_t rotation_count = 0;
   bool is_reconciled = false;

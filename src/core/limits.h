@@ -45,7 +45,7 @@ inline constexpr std::uint32_t kIndexedIdLimit = 319'488;
 inline constexpr std::size_t kMaxOrderIdCount = 8192;
 /// An order spans frames in chunks of at most this size.
 inline constexpr std::size_t kMaxOrderChunkBytes = 214;
-/// The first chunk is smaller, so that it fits in one frame beside a key wrap.
+/// The first chunk without its extension (order.h), which may take the rest of a chunk.
 inline constexpr std::size_t kMaxOrderHeadBytes = 172;
 
 // ---- Storage ----

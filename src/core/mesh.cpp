@@ -190,6 +190,7 @@ bool Mesh::send_receipt(NodeId destination, const Receipt& receipt) {
 
 MeshStatus Mesh::get_status() const {
   MeshStatus status{.state = revocations_.get_state(),
+                    .is_key_final = key_manager_.has_final_key(),
                     .is_missing_orders = revocations_.is_missing_orders(),
                     .is_reconciled = reconciler_.is_reconciled(),
                     .key_suspect = key_manager_.get_key_suspect(),

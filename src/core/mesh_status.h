@@ -19,6 +19,8 @@ struct MeshStatus {
   RevocationState state;
   /// Empty while the node has no key for `state`.
   std::optional<KeyCommitment> key_commitment;
+  /// The key is the one that the authority has chosen for `state`, so nothing replaces it.
+  bool is_key_final = false;
   /// RevocationLog::is_missing_orders().
   bool is_missing_orders = false;
   /// False from boot until the node has compared its state with its neighbours'.

@@ -21,6 +21,13 @@ void abort_on_crypto_failure(const char* description) {
 
 HostCrypto::HostCrypto() { initialize_sodium(); }
 
+std::optional<PublicKey> HostCrypto::convert_root_key(const RootPublicKey& root_key) {
+  PublicKey public_key;
+  if (crypto_sign_ed25519_pk_to_curve25519(public_key.data(), root_key.data()) != 0)
+    return std::nullopt;
+  return public_key;
+}
+
 SystemEntropy::SystemEntropy() { initialize_sodium(); }
 
 void SystemEntropy::fill_random(MutableByteView output) {

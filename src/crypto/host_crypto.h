@@ -9,6 +9,8 @@ namespace fieldmesh {
 class HostCrypto final : public LibraryCrypto {
  public:
   HostCrypto();
+
+  std::optional<PublicKey> convert_root_key(const RootPublicKey& root_key) override;
 };
 
 /// The operating system's random number generator.

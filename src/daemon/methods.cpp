@@ -34,6 +34,7 @@ client::Status get_status(NodeHost& host, const Request& request) {
                         .role = identity.certificate.role,
                         .uptime_s = std::chrono::duration<double>(host.get_uptime()).count(),
                         .epoch = mesh.state.epoch,
+                        .is_key_final = mesh.is_key_final,
                         .revoked_count = mesh.state.revoked_count,
                         .rotation_count = mesh.state.rotation_count,
                         .is_reconciled = mesh.is_reconciled,

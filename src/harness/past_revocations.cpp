@@ -3,11 +3,9 @@
 #include <numeric>
 
 #include "core/epoch/key_store.h"
-#include "core/epoch/key_wrap.h"
 #include "core/epoch/revocation_log.h"
 #include "core/storage/page_map.h"
 #include "harness/random_streams.h"
-#include "harness/seeded_entropy.h"
 
 namespace fieldmesh::harness {
 namespace {
@@ -38,9 +36,8 @@ std::vector<ByteVector> read_past_orders(const RevocationLog& log) {
   return orders;
 }
 
-bool save_past_key(Flash& flash, Crypto& crypto, Entropy& entropy, const RevocationLog& log) {
+bool save_past_key(Flash& flash, const RevocationLog& log, const EpochKey& key) {
   const RevocationState& state = log.get_state();
-  const EpochKey key = generate_key(crypto, entropy, state, KeyOrigin::kHandOver, kNoKeyId);
   KeyStore store(flash);
   return store.save_checksum(log.compute_wide_checksum()) &&
          store.save_key({state.epoch, state.digest, key.key, state.rotation_count,
@@ -78,8 +75,7 @@ Result<PastRevocations> PastRevocations::create(const Scenario& scenario, const 
   while (log.step_maintenance()) {
   }
   past.orders_ = read_past_orders(log);
-  SeededEntropy entropy(random.derive_stream(0));
-  if (!save_past_key(pages, crypto, entropy, log))
+  if (!save_past_key(pages, log, authority.derive_final_key().key))
     return make_failure("[history]: cannot store the key of epoch {}", id_count);
   return past;
 }

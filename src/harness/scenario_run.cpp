@@ -52,6 +52,12 @@ Result<std::unique_ptr<ScenarioRun>> ScenarioRun::create(Scenario scenario) {
   if (scenario.neighbor_network) FIELDMESH_TRY(check_neighbor_network(scenario));
   FIELDMESH_TRY_ASSIGN(std::vector<FieldNode> nodes, generate_layout(scenario));
   std::unique_ptr<ScenarioRun> run(new ScenarioRun(std::move(scenario), std::move(nodes)));
+  PumpKeys pumps;
+  for (NodeIndex node = 0; node < run->field_.get_node_count(); ++node) {
+    if (run->field_.is_pump(node))
+      pumps[run->field_.get_id(node)] = run->issue_identity(node).certificate.public_key;
+  }
+  run->authority_.set_pumps(std::move(pumps));
   FIELDMESH_TRY_ASSIGN(run->past_,
                        PastRevocations::create(run->scenario_, run->field_, run->authority_));
   run->resolver_ = std::make_unique<StepResolver>(run->field_, run->authority_);

@@ -18,6 +18,14 @@ struct IdPattern {
 
 class OrderCapacityTest : public testing::TestWithParam<IdPattern>, protected Observer {
  protected:
+  /// The seals for these pumps fill each head.
+  OrderCapacityTest() {
+    std::vector<Site> pumps;
+    while (pumps.size() < OrderLayout::kMaxSealCount)
+      pumps.push_back({.id = static_cast<NodeId>(kMaxNodeId - pumps.size()), .role = Role::kPump});
+    authority.set_pump_sites(pumps);
+  }
+
   std::vector<NodeId> draw_new_ids(std::size_t id_count) {
     std::uniform_int_distribution<std::uint32_t> draw_id(1, GetParam().max_id);
     NodeIdSet ids;
@@ -83,6 +91,12 @@ class TableCapacityTest : public OrderCapacityTest {
     ASSERT_EQ(log.add_order(order->bytes), OrderOutcome::kApplied);
   }
 
+  static std::vector<NodeId> make_ids(std::uint32_t first_id, std::size_t id_count) {
+    std::vector<NodeId> ids;
+    while (ids.size() < id_count) ids.push_back(static_cast<NodeId>(first_id + ids.size()));
+    return ids;
+  }
+
   /// Revokes each pump in an order of 5,000 ids, and then replaces it.
   void replace_revoked_pumps() {
     for (const NodeId pump_id : {NodeId{1}, NodeId{2}}) {
@@ -130,6 +144,41 @@ TEST_F(TableCapacityTest, ReplacementsOfRevokedIdsLeaveRoomForTheMostIds) {
   }
   EXPECT_EQ(log.get_state().epoch, authority.get_ledger().get_epoch());
   EXPECT_EQ(empty_log.get_state().digest, log.get_state().digest);
+}
+
+TEST_F(TableCapacityTest, TableAfterACumulativeRotationRepeatsNoneOfItsIds) {
+  table[NodeId{10}] = NodeId{1};
+  submit_order(authority.sign_assignments(table));
+  for (std::uint32_t first_id : {1000, 6000})
+    submit_order(authority.sign_revocation(make_ids(first_id, 4090)));
+  const std::vector<SignedOrder> orders = authority.sign_cumulative_orders().value();
+  MemoryFlash empty_flash;
+  RevocationLog empty_log(empty_flash, crypto, authority.get_root_key(), *this);
+  for (const SignedOrder& order : orders) {
+    ASSERT_TRUE(log.add_order(order.bytes));
+    ASSERT_TRUE(empty_log.add_order(order.bytes));
+  }
+  EXPECT_EQ(empty_log.get_state().digest, log.get_state().digest);
+
+  for (const NodeId id : make_ids(100, 50)) table[id] = NodeId{1};
+  const Result<SignedOrder> move = authority.sign_assignments(table);
+  ASSERT_NO_FATAL_FAILURE(submit_order(move));
+  EXPECT_TRUE(move->ids.empty());
+  EXPECT_EQ(log.get_order_count(), 2U);
+}
+
+TEST_F(TableCapacityTest, CumulativeOrderOfAnEarlierReleaseBlocksNoMove) {
+  const std::vector<NodeId> id_list = make_ids(1000, 8180);
+  const NodeIdSet ids(id_list.begin(), id_list.end());
+  table[NodeId{10}] = NodeId{1};
+  OrderLedger ledger(1, {ids}, 2, {.table = table, .version = 1, .order_ids = ids});
+  const std::size_t remaining_count = ledger.count_remaining_ids();
+  for (const std::uint32_t first_id : {100, 200}) {
+    for (const NodeId id : make_ids(first_id, 50)) table[id] = NodeId{1};
+    EXPECT_TRUE(ledger.record_assignments(table, {}).value().empty());
+    // Nodes keep the cumulative order, so it still takes their room.
+    EXPECT_LE(ledger.count_remaining_ids(), remaining_count);
+  }
 }
 
 TEST_F(TableCapacityTest, RecoveredTableDoesNotJoinTheOrdersThatItOverlaps) {

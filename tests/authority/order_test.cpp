@@ -68,7 +68,7 @@ TEST_F(OrderTest, VerifiesAndLocatesIdsAtEveryChunkBoundary) {
     const SignedOrder order = sign_order(id_count);
     const OrderHead head = verify_order(crypto, authority.get_root_key(), order.bytes).value();
     EXPECT_EQ(head.chunk_count, chunk_count);
-    EXPECT_LE(head.bytes.size(), kMaxOrderHeadBytes);
+    EXPECT_LE(head.bytes.size(), kMaxOrderHeadBytes + head.extension_size);
     EXPECT_EQ(parse_order_head(head.bytes).value().id, head.id);
     ASSERT_EQ(head.id_count, id_count);
     EXPECT_EQ(list_order_ids({head, order.bytes}), order.ids);

@@ -205,6 +205,19 @@ TEST(KeyAgreement, FailsOnTwoKeysForOneStateInAComponent) {
   EXPECT_THAT(run.list_failed_checks(), IsEmpty());
 }
 
+TEST(FinalKey, FailsIfTheWholeMeshReplacesIt) {
+  ScriptedRun run = complete_revocation();
+  KeyCommitment commitment{};
+  const ByteVector& order = run.get_run().get_steps().back().order.bytes;
+  std::ranges::copy(parse_order(order).value().final_key.value().commitment_prefix,
+                    commitment.begin());
+  for (NodeIndex node = 0; node < 4; ++node)
+    run.get_history().record_epoch(13s, node, Epoch{1}, commitment);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  run.adopt_key(200, {1, 2, 3, 4}, 1, {}, /*variant=*/1);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("final_key"));
+}
+
 TEST(KeyAgreement, IsRequiredBesideAnInsider) {
   ScriptedRun run(
       make_line_scenario(format_event(1, "steal", "nodes = [5]\nattacks = ['grind_key']")));

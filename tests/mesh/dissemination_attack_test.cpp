@@ -213,16 +213,6 @@ TEST_F(DisseminationAttackTest, HonestLinkAgreesAlthoughInsidersHaveUsedUpItsQuo
   expect_common_key();
 }
 
-// Expected to fail; tests/blackbox/test_known_issues_revocation.py runs it.
-TEST_F(DisseminationAttackTest, DISABLED_KeyIsFinalAfterTheAdoptionDeadline) {
-  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{99})));
-  mesh.run_for(61s);
-  const auto agreed = relay.get_status().key_commitment;
-  insider.offer_key(relay, relay.get_status().state, generate_better_keys(1).front());
-  mesh.run_for(10s);
-  EXPECT_EQ(relay.get_status().key_commitment, agreed) << "the insider has replaced the key";
-}
-
 TEST_F(DisseminationAttackTest, FalseSourceDoesNotStallAFetch) {
   std::vector<NodeId> ids;
   while (ids.size() < 300) ids.push_back(static_cast<NodeId>(1000 + ids.size()));

@@ -123,9 +123,16 @@ local function read_order_head(reader)
   reader:read_field("order.rotation_count", 3)
   local id_count = reader:read_field("order.id_count", 2):uint()
   if version > 1 then read_token(reader) end
+  local flags = version == 5 and reader:read_field("order.flags", 1):uint() or 0
   if id_count >= 0x8000 then
     reader:read_field("order.table_version", 2)
     return
+  end
+  if flags >= 0x80 then reader:read_field("order.packed_word_count", 2) end
+  if flags % 8 > 0 then
+    reader:read_field("order.state_tag", 1)
+    reader:read_field("order.final_commitment", 8)
+    for _ = 1, flags % 8 do reader:read_field("order.seal", 16) end
   end
   -- A head that holds only the first ids has a hash after them, and stays undecoded.
   if reader:get_remaining_size() ~= 3 * id_count + SIGNATURE_BYTES then return end
@@ -276,6 +283,11 @@ define_field("bytes", "order.chunk", "Chunk")
 define_field("uint8", "order.version", "Version")
 define_field("uint24", "order.rotation_count", "Rotation count")
 define_field("uint16", "order.id_count", "Id count, plus 32768 with an assignment table")
+define_field("uint8", "order.flags", "Seal count, plus 128 if the ids are packed")
+define_field("uint16", "order.packed_word_count", "Packed word count")
+define_field("uint8", "order.state_tag", "First byte of the state digest")
+define_field("bytes", "order.final_commitment", "Start of the final key's commitment")
+define_field("bytes", "order.seal", "Seal of the final key")
 define_field("uint16", "order.table_version", "Assignment table version")
 define_field("uint24", "order.revoked", "Revoked id")
 define_field("uint16", "wrap.receiver", "Receiver, low 16 bits")

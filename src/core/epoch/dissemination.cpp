@@ -191,7 +191,7 @@ void Dissemination::handle_key_offer(const Frame& frame) {
 void Dissemination::handle_state_change() { key_disseminator.handle_state_change(); }
 
 void Dissemination::handle_key_adoption() {
-  wave.handle_key_adoption();
+  wave.handle_key_adoption(key_manager_.is_awaiting_final_key());
   key_disseminator.handle_key_adoption();
   fetcher_.handle_key_adoption();
 }

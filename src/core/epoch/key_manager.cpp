@@ -29,6 +29,7 @@ KeyManager::KeyManager(Environment& environment, Flash& flash, RevocationLog& re
       revocations_(revocations),
       links_(links),
       listener_(listener),
+      seal_secret_(compute_seal_secret(environment.crypto, environment.identity)),
       key_store_(flash) {
   load_key();
   entered_revision_ = revocations_.get_revision();
@@ -82,6 +83,7 @@ RevocationLog::Result KeyManager::submit_order(ByteView order) {
   links_.transmitter.cancel_transmit();
   const RevocationLog::Result result = revocations_.add_order(order);
   order_retry_.record_order(result, order, environment_.get_time());
+  needs_seal_check_ = true;  // An order that adds nothing may still name the final key.
   if (!enter_state()) return result;
   generation_origin_ = KeyOrigin::kHandOver;
   generate_own_key();
@@ -104,6 +106,7 @@ RevocationLog::Result KeyManager::merge_chunk(Epoch sender_epoch, ByteView chunk
 
 RevocationLog::Result KeyManager::finish_merge(RevocationLog::Result result, Epoch sender_epoch) {
   if (!result) environment_.count_drop(DropReason::kBadOrder);
+  if (result && result != OrderOutcome::kIncomplete) needs_seal_check_ = true;
   if (!enter_state()) return result;
   // A state above the sender's is a merge of two diverged states, for which nobody has a key yet.
   if (get_state().epoch > sender_epoch) {
@@ -120,6 +123,7 @@ bool KeyManager::enter_state() {
   const std::uint32_t revision = revocations_.get_revision();
   if (std::exchange(entered_revision_, revision) == revision) return false;
   entered_at_ = environment_.get_time();
+  needs_seal_check_ = true;
   KeyRing& keys = links_.keys;
   const Instant overlap_end = environment_.get_time() + kKeyOverlap;
   if (keys.has_key()) {
@@ -149,12 +153,17 @@ bool KeyManager::enter_state() {
   return true;
 }
 
+bool KeyManager::outranks_key(const KeyCommitment& left, const KeyCommitment& right) const {
+  if (is_final_key(left) != is_final_key(right)) return is_final_key(left);
+  return has_better_rank(left, right);
+}
+
 bool KeyManager::would_adopt(Epoch epoch, const KeyCommitment& commitment) const {
   if (epoch != get_state().epoch) return epoch > get_state().epoch;
   if (!links_.keys.has_key()) return true;
   // The key of epoch 0 is provisioned and has no competitors.
   const EpochKey& best_key = replacement_ ? *replacement_ : links_.keys.get_adopted_key();
-  return epoch != Epoch{0} && has_better_rank(commitment, best_key.commitment);
+  return epoch != Epoch{0} && outranks_key(commitment, best_key.commitment);
 }
 
 void KeyManager::record_key_claim(Epoch epoch) {
@@ -174,8 +183,9 @@ void KeyManager::add_key(const EpochKey& key, NodeId sender) {
   if (!links_.keys.has_key()) return adopt_key(key);
   if (key.epoch != Epoch{0}) links_.keys.insert_key(key);
   if (!would_adopt(key.epoch, key.commitment)) return;
-  // There are only four origins, so a better one needs no limit.
-  if (get_key_origin(key.commitment) < get_key_origin(links_.keys.get_adopted_key().commitment) ||
+  // There are only one final key and four origins, so these need no limit.
+  if (is_final_key(key.commitment) ||
+      get_key_origin(key.commitment) < get_key_origin(links_.keys.get_adopted_key().commitment) ||
       replacement_limiter_.admit_key(sender, key.commitment, environment_.get_time(),
                                      environment_.get_reply_timeout())) {
     adopt_key(key);
@@ -198,6 +208,7 @@ Instant KeyManager::run_timers(Instant now) {
     order_retry_.retry_orders(revocations_, now);
     if (enter_state()) schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
   }
+  if (std::exchange(needs_seal_check_, false)) adopt_sealed_key();
   if (now >= generate_at_) generate_own_key();
   if (now >= replace_at_) adopt_key(EpochKey(*replacement_));
   if (now >= maintain_at_) run_maintenance(now);
@@ -228,8 +239,21 @@ void KeyManager::schedule_generation(KeyOrigin origin, Duration delay) {
       environment_.get_time() + 2 * delay - earliness * slot - environment_.draw_delay({}, slot);
 }
 
+bool KeyManager::adopt_sealed_key() {
+  if (!seal_secret_ || !is_awaiting_final_key()) return false;
+  const OrderChunk bytes =
+      revocations_.read_chunk(revocations_.get_final_key_index().get_order_index(), 0)
+          .value_or(OrderChunk{});
+  const auto head = parse_order_head(bytes);
+  if (!head) return false;
+  const auto key = open_final_key(environment_.crypto, *seal_secret_, get_state(), *head);
+  if (key) adopt_key(*key);
+  return key.has_value();
+}
+
 void KeyManager::generate_own_key() {
   generate_at_ = kNever;
+  if (adopt_sealed_key()) return;
   const EpochKeys& previous = links_.keys.previous;
   adopt_key(generate_key(environment_.crypto, environment_.entropy, get_state(), generation_origin_,
                          previous.empty() ? kNoKeyId : previous[0].get_id()));

@@ -43,6 +43,16 @@ class KeyManager {
   RevocationLog::Result merge_head(Epoch sender_epoch, const OrderHead& head);
   RevocationLog::Result merge_chunk(Epoch sender_epoch, ByteView chunk);
 
+  /// True if the adopted key is the final one.
+  bool has_final_key() const {
+    return links_.keys.has_key() && is_final_key(links_.keys.get_adopted_key().commitment);
+  }
+  /// True if an order names a final key that the node has not adopted.
+  bool is_awaiting_final_key() const {
+    return revocations_.get_final_key_index().has_final_key() && !has_final_key();
+  }
+  /// True if `left` replaces `right`, both of the current state.
+  bool outranks_key(const KeyCommitment& left, const KeyCommitment& right) const;
   /// True if such a key would take the place of the best one that the node has.
   bool would_adopt(Epoch epoch, const KeyCommitment& commitment) const;
   /// An overheard offer claims that a key of `epoch` exists. That postpones the key timeout, once.
@@ -63,6 +73,11 @@ class KeyManager {
   /// Returns false if the state has not changed since the last call.
   bool enter_state();
   void schedule_generation(KeyOrigin origin, Duration delay);
+  bool is_final_key(const KeyCommitment& commitment) const {
+    return revocations_.get_final_key_index().is_final_key(commitment);
+  }
+  /// Returns true if the node is a pump that awaits the final key and has opened a seal of it.
+  bool adopt_sealed_key();
   void generate_own_key();
   void adopt_key(const EpochKey& key);
   void retire_previous_keys();
@@ -88,6 +103,9 @@ class KeyManager {
   /// A better key than the adopted one, whose write failed and is retried at replace_at_.
   std::optional<EpochKey> replacement_;
   ReplacementLimiter replacement_limiter_;
+  std::optional<SealSecret> seal_secret_;
+  /// Power may have been lost between storing an order and adopting the key in its seal.
+  bool needs_seal_check_ = true;
   std::uint32_t entered_revision_ = 0;
   std::uint32_t load_count_ = 0;  // That of the log when it was last checked against the key store.
   bool needs_checksum_ = true;

@@ -26,8 +26,8 @@ EpochKey generate_key(Crypto& crypto, Entropy& entropy, const RevocationState& s
   while (true) {
     EpochKey key =
         bind_key(crypto, state.epoch, state.digest, entropy.generate_array<SymmetricKey>());
-    if (get_key_origin(key.commitment) == origin && key.get_id() != kNoKeyId &&
-        key.get_id() != previous_id) {
+    if (get_key_origin(key.commitment) == origin && !has_final_rank(key.commitment) &&
+        key.get_id() != kNoKeyId && key.get_id() != previous_id) {
       return key;
     }
   }

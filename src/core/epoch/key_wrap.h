@@ -16,6 +16,10 @@ constexpr KeyOrigin get_key_origin(const KeyCommitment& commitment) {
   return static_cast<KeyOrigin>(commitment.back() >> 6U);
 }
 
+/// True for every final key and for no key of generate_key(). So a node that lacks the order which
+/// names a final key still prefers it to the keys of honest nodes.
+constexpr bool has_final_rank(const KeyCommitment& commitment) { return commitment.back() == 0; }
+
 /// Computes the commitment that binds `key` to the state.
 EpochKey bind_key(Crypto& crypto, Epoch epoch, const StateDigest& digest, const SymmetricKey& key);
 
@@ -24,7 +28,8 @@ EpochKey bind_key(Crypto& crypto, Epoch epoch, const StateDigest& digest, const 
 EpochKey generate_key(Crypto& crypto, Entropy& entropy, const RevocationState& state,
                       KeyOrigin origin, KeyId previous_id);
 
-/// The total order that settles competing keys of one state.
+/// The total order of the competing keys of one state. KeyManager::outranks_key() puts the final
+/// key first.
 bool has_better_rank(const KeyCommitment& left, const KeyCommitment& right);
 
 /// Everything that a wrap is bound to.

@@ -5,7 +5,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kPackedOrderVersion = 5;
+constexpr std::uint8_t kExtendedOrderVersion = 5;
 constexpr std::uint8_t kHistoryOrderVersion = 3;
 constexpr std::uint8_t kOrderVersion = 2;
 constexpr std::uint8_t kTokenlessOrderVersion = 1;
@@ -13,6 +13,12 @@ constexpr std::string_view kSignatureLabel = "fieldmesh order:";
 constexpr std::string_view kChunkLabel = "fieldmesh order chunk:";
 constexpr std::string_view kTableLabel = "fieldmesh assignment table:";
 constexpr std::size_t kTableFlag = 0x8000;
+/// The other bits of the flags are reserved for other kinds of signer, and must be zero.
+constexpr unsigned kSealCountMask = 0x07;
+constexpr unsigned kPackedFlag = 0x80;
+static_assert(kSealCountMask == OrderLayout::kMaxSealCount);
+static_assert(kSignatureLabel.size() + kMaxOrderChunkBytes - sizeof(Signature) <=
+              kMaxOrderHeadBytes);
 
 ByteBuffer<kMaxOrderHeadBytes> build_signed_message(ByteView unsigned_head) {
   ByteBuffer<kMaxOrderHeadBytes> message;
@@ -64,7 +70,7 @@ std::uint32_t get_word(const OrderContents& contents, std::size_t index) {
 }
 
 std::uint8_t select_version(const OrderContents& contents) {
-  if (!contents.packed_words.empty()) return kPackedOrderVersion;
+  if (contents.has_extension()) return kExtendedOrderVersion;
   return contents.history_words.empty() ? kOrderVersion : kHistoryOrderVersion;
 }
 
@@ -77,8 +83,11 @@ void write_header(Crypto& crypto, OrderChunk& chunk, const OrderContents& conten
       .write_u16(static_cast<std::uint16_t>(contents.ids.size() | (has_table ? kTableFlag : 0)))
       .write_u16(token.index)
       .write_bytes(token.value);
-  if (!contents.packed_words.empty())
-    Writer(chunk).write_u16(static_cast<std::uint16_t>(contents.get_word_count()));
+  const bool is_packed = !contents.packed_words.empty();
+  if (contents.has_extension())
+    Writer(chunk).write_u8(
+        static_cast<std::uint8_t>(contents.seals.size() | (is_packed ? kPackedFlag : 0)));
+  if (is_packed) Writer(chunk).write_u16(static_cast<std::uint16_t>(contents.get_word_count()));
   if (!has_table) return;
   Writer(chunk)
       .write_u16(contents.table_version)
@@ -86,12 +95,21 @@ void write_header(Crypto& crypto, OrderChunk& chunk, const OrderContents& conten
       .write_u16(static_cast<std::uint16_t>(contents.get_word_count() - contents.ids.size()));
 }
 
+void write_final_key(OrderChunk& chunk, const OrderContents& contents) {
+  if (contents.seals.empty()) return;
+  Writer writer(chunk);
+  writer.write_u8(contents.final_key.state_tag).write_bytes(contents.final_key.commitment_prefix);
+  for (const KeySeal& seal : contents.seals) writer.write_bytes(seal);
+}
+
 /// Parses the head at the start of `bytes` and ignores what follows it.
 tl::expected<OrderHead, OrderError> parse_leading_head(ByteView bytes) {
   const auto header = parse_order_header(bytes);
   if (!header) return tl::unexpected(header.error());
   OrderHead head{*header};
-  Reader reader(bytes.subspan(head.header_size));
+  const std::size_t seal_bytes = head.final_key ? head.extension_size - 1 - sizeof(FinalKeyTag) : 0;
+  Reader reader(bytes.subspan(head.header_size + head.extension_size - seal_bytes));
+  head.seals = reader.read_view(seal_bytes);
   const OrderLayout layout = head.get_layout();
   head.chunk_count = layout.get_chunk_count();
   head.ids =
@@ -130,14 +148,18 @@ tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes) {
   if (bytes.empty()) return tl::unexpected(OrderError::kTruncated);
   Reader reader(bytes);
   const std::uint8_t version = reader.read_u8();
-  if (version < kTokenlessOrderVersion || version > kPackedOrderVersion) {
+  if (version < kTokenlessOrderVersion || version > kExtendedOrderVersion) {
     return tl::unexpected(OrderError::kUnsupportedVersion);
   }
   OrderHeader header{.rotation_count = reader.read_u24(), .id_count = reader.read_u16()};
+  unsigned flags = 0;
   if (version != kTokenlessOrderVersion) {
     const OrderToken token{reader.read_u16(), reader.read_array<OrderToken::Value>()};
     if (token.index != 0) header.token = token;
-    if (version == kPackedOrderVersion) {
+    if (version == kExtendedOrderVersion) flags = reader.read_u8();
+    if ((flags & ~(kSealCountMask | kPackedFlag)) != 0)
+      return tl::unexpected(OrderError::kUnsupportedVersion);
+    if ((flags & kPackedFlag) != 0) {
       header.packed_word_count = reader.read_u16();
     } else if ((header.id_count & kTableFlag) != 0) {
       header.id_count -= kTableFlag;
@@ -145,14 +167,24 @@ tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes) {
       header.table_word_count = reader.read_u16();
     }
   }
+  header.header_size = bytes.size() - reader.get_remaining_size();
+  if (version == kExtendedOrderVersion) {
+    const std::size_t seal_count = flags & kSealCountMask;
+    --header.header_size;  // The flags belong to the extension.
+    header.extension_size =
+        static_cast<std::uint8_t>(OrderLayout::count_extension_bytes(seal_count));
+    if (seal_count != 0) header.final_key = {reader.read_u8(), reader.read_array<Bytes<8>>()};
+  }
   if (!reader.is_valid()) return tl::unexpected(OrderError::kTruncated);
   if (header.id_count + header.table_word_count > OrderLayout::kMaxWordCount ||
       header.packed_word_count > OrderLayout::kMaxWordCount ||
       header.rotation_count > kMaxRotationCount) {
     return tl::unexpected(OrderError::kLimitExceeded);
   }
-  header.header_size = bytes.size() - reader.get_remaining_size();
-  if (version == kPackedOrderVersion &&
+  if (header.extension_size > OrderLayout::kMaxExtensionBytes &&
+      header.get_layout().get_chunk_size(0) > kMaxOrderChunkBytes)
+    return tl::unexpected(OrderError::kMalformed);
+  if ((flags & kPackedFlag) != 0 &&
       (!header.is_packed() || header.get_layout().get_chunk_count() == 1 ||
        header.id_count <= OrderLayout::kPackedHeadIdCount)) {
     return tl::unexpected(OrderError::kMalformed);
@@ -239,6 +271,19 @@ tl::expected<IdRun, OrderError> ChunkVerifier::verify_chunk(Crypto& crypto, Byte
   return ids;
 }
 
+OrderLayout OrderContents::get_layout(std::size_t extension_size) const {
+  std::size_t header_size = OrderLayout::kHeaderBytes;
+  if (table_version != 0) header_size = OrderLayout::kMaxHeaderBytes;
+  if (!packed_words.empty()) header_size = OrderLayout::kPackedHeaderBytes;
+  return OrderLayout(get_word_count(), header_size, extension_size);
+}
+
+std::size_t OrderContents::count_seal_capacity() const {
+  const std::size_t free_bytes =
+      kMaxOrderChunkBytes - get_layout(OrderLayout::count_extension_bytes(1)).get_chunk_size(0);
+  return std::min(1 + free_bytes / sizeof(KeySeal), OrderLayout::kMaxSealCount);
+}
+
 ByteView pack_order_ids(std::span<const NodeId> ids, MutableByteView buffer) {
   constexpr std::size_t kChunkBytes = OrderLayout::kChunkWordCount * kRevokedIdBytes;
   // A packed order has at least two chunks.
@@ -256,7 +301,7 @@ ByteView pack_order_ids(std::span<const NodeId> ids, MutableByteView buffer) {
     word_count =
         std::max(kMinWordCount, (offset + size.byte_count + kRevokedIdBytes - 1) / kRevokedIdBytes);
   }
-  // The longer header takes less than one word.
+  // The longer header takes at most one word.
   if (OrderLayout::kPackedHeadIdCount + word_count >= ids.size()) return {};
   return buffer.first(word_count * kRevokedIdBytes);
 }
@@ -283,7 +328,10 @@ void encode_order(Crypto& crypto, const RootSigner& signer, const OrderContents&
         end_index - count_word_bytes(layout, chunk_index) / kRevokedIdBytes;
     OrderChunk chunk;
     Writer writer(chunk);
-    if (is_head) write_header(crypto, chunk, contents);
+    if (is_head) {
+      write_header(crypto, chunk, contents);
+      write_final_key(chunk, contents);
+    }
     for (std::size_t index = begin_index; index < end_index; ++index) {
       writer.write_u24(get_word(contents, index));
     }

@@ -5,17 +5,20 @@
 // each chunk carries the hash of the next. A node therefore verifies every chunk on arrival and
 // never holds a whole order in RAM. An order for one id has 85 bytes.
 //
-//   header:       version 1, rotation count 3, id count 2, token index 2, token value 10,
-//                 [table version 2, table hash 4, table word count 2]
-//   head:         header, words, [next hash 16], signature 64
+//   header:       version 1, rotation count 3, id count 2, token index 2, token value 10, [flags
+//   1],
+//                 [packed word count 2, or table version 2, table hash 4, table word count 2]
+//   head:         header, [final key], words, [next hash 16], signature 64
+//   final key:    state tag 1, commitment prefix 8, seals 16 each (final_key.h)
 //   later chunks: words, [next hash 16]
 //
 // Words have 3 bytes each: first the ids, strictly ascending, then the table. The top bit of the id
 // count announces the table. The last chunk has no next hash.
 // The header of version 1 ends after the id count. Version 3 differs from 2 only by a table's
 // history, which the word count includes and the hash does not. Version 4 has either form, and
-// is only read. Version 5 is packed: it has no table, its header ends with its word count (2), and
-// the words of each chunk after the head hold a Rice code of its ids (packed_ids.h).
+// is only read. Version 5 has the flags, which count the seals and say whether the order is packed.
+// A packed order has no table, and the words of each chunk after the head hold a Rice code of its
+// ids (packed_ids.h). The flags and the final key are the head's extension: they displace no word.
 #pragma once
 
 #include <algorithm>
@@ -41,6 +44,17 @@ using ChunkHash = Bytes<16>;
 /// Keeps the epoch of one order within kMaxEpoch.
 inline constexpr std::uint32_t kMaxRotationCount = kMaxEpoch - kMaxOrderIdCount;
 
+/// Identifies the final key of the state that the authority had when it signed an order.
+struct FinalKeyTag {
+  std::uint8_t state_tag = 0;  // The first byte of that state's digest.
+  Bytes<8> commitment_prefix{};
+
+  bool operator==(const FinalKeyTag&) const = default;
+};
+
+/// A final key, encrypted for one pump.
+using KeySeal = Bytes<sizeof(SymmetricKey)>;
+
 /// The sizes and offsets within an encoded order, all of which follow from its header.
 class OrderLayout {
  public:
@@ -48,6 +62,10 @@ class OrderLayout {
   /// With an assignment table.
   static constexpr std::size_t kMaxHeaderBytes = kHeaderBytes + 8;
   static constexpr std::size_t kPackedHeaderBytes = kHeaderBytes + 2;
+  static constexpr std::size_t kMaxExtensionBytes = kMaxOrderChunkBytes - kMaxOrderHeadBytes;
+  /// The most that parse_order_header() reads.
+  static constexpr std::size_t kMaxParsedBytes = kMaxHeaderBytes + 1 + sizeof(FinalKeyTag);
+  static constexpr std::size_t kMaxSealCount = 7;
   static constexpr std::size_t kMaxWordCount = kMaxOrderIdCount;
   /// The most words in any chunk.
   static constexpr std::size_t kChunkWordCount =
@@ -61,10 +79,19 @@ class OrderLayout {
       (kMaxOrderHeadBytes - kPackedHeaderBytes - sizeof(Signature) - sizeof(ChunkHash)) /
       kRevokedIdBytes;
 
-  constexpr explicit OrderLayout(std::size_t word_count, std::size_t header_size = kHeaderBytes)
-      : word_count_(word_count), header_size_(header_size) {}
+  /// Returns the size of the extension in version 5.
+  static constexpr std::size_t count_extension_bytes(std::size_t seal_count) {
+    return 1 + (seal_count == 0 ? 0 : sizeof(FinalKeyTag) + seal_count * sizeof(KeySeal));
+  }
 
-  /// The size of the header and the signature.
+  /// `header_size` excludes the extension.
+  constexpr explicit OrderLayout(std::size_t word_count, std::size_t header_size = kHeaderBytes,
+                                 std::size_t extension_size = 0)
+      : word_count_(word_count),
+        header_size_(header_size + extension_size),
+        max_head_size_(kMaxOrderHeadBytes + extension_size) {}
+
+  /// The size of the header, the extension and the signature.
   constexpr std::size_t get_head_overhead() const { return header_size_ + sizeof(Signature); }
 
   /// Includes the head.
@@ -106,21 +133,26 @@ class OrderLayout {
       kChunkWordCount * kRevokedIdBytes + sizeof(ChunkHash);
 
   constexpr std::size_t count_chained_head_words() const {
-    return (kMaxOrderHeadBytes - get_head_overhead() - sizeof(ChunkHash)) / kRevokedIdBytes;
+    return (max_head_size_ - get_head_overhead() - sizeof(ChunkHash)) / kRevokedIdBytes;
   }
   constexpr std::size_t find_chunk_index(std::size_t word_index) const {
     const bool is_single_chunk =
-        get_head_overhead() + word_count_ * kRevokedIdBytes <= kMaxOrderHeadBytes;
+        get_head_overhead() + word_count_ * kRevokedIdBytes <= max_head_size_;
     if (is_single_chunk || word_index < count_chained_head_words()) return 0;
     return 1 + (word_index - count_chained_head_words()) / kChunkWordCount;
   }
 
   std::size_t word_count_;
   std::size_t header_size_;
+  std::size_t max_head_size_;
 };
+static_assert(OrderLayout::count_extension_bytes(2) == OrderLayout::kMaxExtensionBytes,
+              "every head has room for two seals");
 
 inline constexpr std::size_t kMaxOrderBytes =
-    OrderLayout(OrderLayout::kMaxWordCount, OrderLayout::kMaxHeaderBytes).get_total_size();
+    OrderLayout(OrderLayout::kMaxWordCount, OrderLayout::kMaxHeaderBytes,
+                OrderLayout::kMaxExtensionBytes)
+        .get_total_size();
 
 enum class OrderError : std::uint8_t {
   kTruncated,
@@ -145,11 +177,15 @@ struct OrderHeader {
   /// Zero unless the order is packed.
   std::size_t packed_word_count = 0;
   std::size_t header_size = OrderLayout::kHeaderBytes;
+  std::uint8_t extension_size = 0;
+  std::optional<FinalKeyTag> final_key;
 
+  std::uint16_t get_token_index() const { return token ? token->index : 0; }
   bool is_packed() const { return packed_word_count != 0; }
   bool is_version_1() const { return header_size < OrderLayout::kHeaderBytes; }
   OrderLayout get_layout() const {
-    return OrderLayout(is_packed() ? packed_word_count : id_count + table_word_count, header_size);
+    return OrderLayout(is_packed() ? packed_word_count : id_count + table_word_count, header_size,
+                       extension_size);
   }
 };
 
@@ -161,6 +197,7 @@ struct OrderHead : OrderHeader {
   OrderId id{};
   std::size_t chunk_count = 0;  // Including the head.
   ByteView ids;                 // The head's share of the ids: 3 bytes each, ascending.
+  ByteView seals;               // sizeof(KeySeal) bytes each.
   ByteView bytes;
   ChunkHash next_hash{};  // All zero if chunk_count is 1.
 
@@ -223,18 +260,22 @@ struct OrderContents {
   std::span<const std::uint32_t> history_words;
   /// If not empty, the result of pack_order_ids() for `ids`. There must then be no table.
   ByteView packed_words;
+  FinalKeyTag final_key;  // Ignored if there is no seal.
+  /// At most count_seal_capacity().
+  std::span<const KeySeal> seals;
 
+  bool has_extension() const { return !packed_words.empty() || !seals.empty(); }
+  /// Returns the number of seals that fit in the head: from 2 to OrderLayout::kMaxSealCount.
+  std::size_t count_seal_capacity() const;
   std::size_t get_word_count() const {
     if (!packed_words.empty())
       return OrderLayout::kPackedHeadIdCount + packed_words.size() / kRevokedIdBytes;
     return ids.size() + table_words.size() + history_words.size();
   }
   OrderLayout get_layout() const {
-    if (!packed_words.empty())
-      return OrderLayout(get_word_count(), OrderLayout::kPackedHeaderBytes);
-    return OrderLayout(get_word_count(), table_version == 0 ? OrderLayout::kHeaderBytes
-                                                            : OrderLayout::kMaxHeaderBytes);
+    return get_layout(has_extension() ? OrderLayout::count_extension_bytes(seals.size()) : 0);
   }
+  OrderLayout get_layout(std::size_t extension_size) const;
 };
 
 /// Returns the words after the head of a packed order for `ids`, as a prefix of `buffer`, which has

@@ -8,8 +8,6 @@ constexpr int kStallReplyTimeouts = 12;
 /// Ends a backlog whose sender has claimed an epoch that it does not have.
 constexpr Duration kBacklogTimeout = 30s;
 
-std::uint16_t get_token_index(const OrderHead& head) { return head.token ? head.token->index : 0; }
-
 std::uint32_t get_id_prefix(const OrderId& id) { return Reader(id).read_u32(); }
 
 }  // namespace
@@ -100,7 +98,7 @@ bool OrderReceiver::may_start_partial_order(const OrderHead& head, bool is_reque
       (has_seen_head(head.id) || (seen_heads_.full() && !revocations_.proves_new_state(head)))) {
     return false;
   }
-  if (!is_partial_order_growing() || get_token_index(head) > partial_.token_index) return true;
+  if (!is_partial_order_growing() || head.get_token_index() > partial_.token_index) return true;
   if (!is_requested) return false;
   return !partial_.proves_new_state ||
          (partial_.fits_in_burst && environment_.get_time() < displaceable_until_ &&
@@ -108,7 +106,7 @@ bool OrderReceiver::may_start_partial_order(const OrderHead& head, bool is_reque
 }
 
 void OrderReceiver::start_partial_order(const OrderHead& head) {
-  partial_ = {.token_index = get_token_index(head),
+  partial_ = {.token_index = head.get_token_index(),
               .proves_new_state = revocations_.proves_new_state(head),
               .is_first_arrival = !has_seen_head(head.id),
               .fits_in_burst = head.chunk_count <= kMaxBurstFrameCount};

@@ -36,7 +36,7 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   const bool has_caught_up = is_ready && ahead_.contains(index);
   const RevocationState& state = key_manager_.get_state();
   const bool is_behind = status->epoch < state.epoch;
-  for (NeighborSet* set : {&ahead_, &behind_, &same_state_}) set->erase(index);
+  for (NeighborSet* set : {&ahead_, &behind_, &same_state_, &contesting_}) set->erase(index);
   if (status->epoch > state.epoch) ahead_.insert(index);
   if (is_behind) behind_.insert(index);
   if (status->digest == state.digest) same_state_.insert(index);
@@ -44,7 +44,10 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
 
   const bool needs_better_key =
       is_ready &&
-      has_better_rank(links_.keys.get_adopted_key().commitment, status->key->commitment);
+      key_manager_.outranks_key(links_.keys.get_adopted_key().commitment, status->key->commitment);
+  if (needs_better_key &&
+      has_better_rank(status->key->commitment, links_.keys.get_adopted_key().commitment))
+    contesting_.insert(index);
   // Both ends wait for the same offers, and the first to get a key queries the other.
   const bool awaits_key = same_state_.contains(index) && !status->key && !links_.keys.has_key();
   monitor_.handle_status(
@@ -87,6 +90,7 @@ void Reconciler::handle_link_change(const LinkEvent& event) {
 
 void Reconciler::handle_state_change() {
   same_state_.clear();
+  contesting_.clear();
   // A node that learns of its own revocation gets no key, but still passes the order on. One that
   // has lost an order asks for it.
   const RevocationLog& revocations = key_manager_.get_revocations();
@@ -114,7 +118,13 @@ void Reconciler::check_reconciliation(Instant now) {
 
 Burst Reconciler::seal_statuses(Neighbor& neighbor, bool is_query) {
   Burst frames;
-  if (behind_.contains(neighbor.index)) append_newest_order(neighbor, frames);
+  if (behind_.contains(neighbor.index)) {
+    append_newest_order(neighbor, frames);
+  } else if (contesting_.contains(neighbor.index) && key_manager_.has_final_key()) {
+    append_order(neighbor, key_manager_.get_revocations().get_final_key_index().get_order_index(),
+                 frames);
+  }
+  contesting_.erase(neighbor.index);
   frames.push_back(seal_status(neighbor, is_query));
   return frames;
 }
@@ -125,9 +135,12 @@ void Reconciler::append_introduction(Neighbor& neighbor, Epoch neighbor_epoch, B
 }
 
 void Reconciler::append_newest_order(Neighbor& neighbor, Burst& frames) {
+  const std::size_t order_count = key_manager_.get_revocations().get_order_count();
+  if (order_count != 0) append_order(neighbor, order_count - 1, frames);
+}
+
+void Reconciler::append_order(Neighbor& neighbor, std::size_t order_index, Burst& frames) {
   const RevocationLog& revocations = key_manager_.get_revocations();
-  if (revocations.get_order_count() == 0) return;
-  const std::size_t order_index = revocations.get_order_count() - 1;
   if (revocations.read_chunk(order_index, kMaxUnrequestedChunkCount)) return;
   for (ExpectedChunk position{revocations.get_order_id(order_index), 0};
        const auto chunk = revocations.read_chunk(order_index, position.chunk_index);

@@ -30,7 +30,8 @@ class Reconciler final : public StatusExchange {
   FrameBuffer seal_status(Neighbor& neighbor, bool is_query) {
     return seal_status(neighbor, is_query, received_snr_db_[neighbor.index]);
   }
-  /// The newest order precedes the status if the neighbour has reported a lower epoch.
+  /// The newest order precedes the status if the neighbour has reported a lower epoch. So does the
+  /// order that names the final key if the neighbour has shown a key of better rank.
   Burst seal_statuses(Neighbor& neighbor, bool is_query) override;
   void append_introduction(Neighbor& neighbor, Epoch neighbor_epoch, Burst& frames) override;
   Epoch get_epoch() const override { return key_manager_.get_state().epoch; }
@@ -41,6 +42,7 @@ class Reconciler final : public StatusExchange {
   bool receive_key(Neighbor& sender, const StatusMessage& status);
   FrameBuffer seal_status(Neighbor& neighbor, bool is_query, std::int8_t snr_db);
   void append_newest_order(Neighbor& neighbor, Burst& frames);
+  void append_order(Neighbor& neighbor, std::size_t order_index, Burst& frames);
   void check_reconciliation(Instant now);
 
   bool is_reconciled_ = false;
@@ -55,6 +57,7 @@ class Reconciler final : public StatusExchange {
   NeighborSet same_state_;  // Reported the node's current state.
   NeighborSet ahead_;       // Reported a higher epoch.
   NeighborSet behind_;      // Reported a lower one.
+  NeighborSet contesting_;  // Reported a key that only the order naming the final key displaces.
   PerNeighbor<std::int8_t> received_snr_db_{};
 };
 

@@ -335,6 +335,7 @@ void RevocationLog::set_state(RevocationState state) {
   state.digest = hasher_.compute_digest(state, nullptr);
   if (state.digest != state_.digest) ++revision_;
   state_ = state;
+  final_key_index_.scan_orders(store_, state.digest);
   summary_ = {state.epoch, state.digest, state.rotation_count, summary_.id_counts};
   speculative_write_count_ = 0;
   for (NodeId* id = unstored_.ids.begin(); id != unstored_.ids.end();) {
@@ -381,7 +382,8 @@ bool RevocationLog::has_new_id(ByteView ids) const {
 
 bool RevocationLog::proves_new_state(const OrderHead& head) const {
   return head.rotation_count > state_.rotation_count || head.id_count > state_.revoked_count ||
-         AssignmentState(state_.assignments).add_table(head.table_id) || has_new_id(head.ids);
+         AssignmentState(state_.assignments).add_table(head.table_id) || has_new_id(head.ids) ||
+         final_key_index_.would_gain_key(head);
 }
 
 bool RevocationLog::is_known_redundant(const OrderHead& head) const {
@@ -416,7 +418,9 @@ bool RevocationLog::is_worth_storing(const OrderId& id, const StoredOrder& order
   if (next.epoch != state_.epoch) return true;
   const bool is_evidence =
       awaited_state_ && may_belong_to_state(order, *awaited_state_) && !find_order(id);
-  return (is_evidence || store_.count_covered_orders(order) > 1) && store_.has_capacity_for(order);
+  return (is_evidence || final_key_index_.would_gain_key(order.get_header()) ||
+          store_.count_covered_orders(order) > 1) &&
+         store_.has_capacity_for(order);
 }
 
 /// True if `order` would drop orders of the awaited state without completing it. The lost order
@@ -529,6 +533,7 @@ OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const Revocati
   unproven_digest_.reset();
   oversized_orders_.clear();
   if (next.epoch == state_.epoch) {
+    final_key_index_.scan_orders(store_, state_.digest);
     update_lost_orders();
     return OrderOutcome::kRedundant;
   }

@@ -7,6 +7,7 @@
 //   may_be_revoked()    any of these may hold for; it reads no flash     asks one of the others
 #pragma once
 
+#include "core/epoch/final_key.h"
 #include "core/epoch/lost_id_tracker.h"
 #include "core/epoch/order.h"
 #include "core/epoch/order_store.h"
@@ -42,6 +43,7 @@ class RevocationLog {
 
   /// Any non-const call may find corrupt orders. The state then falls to that of the intact ones.
   const RevocationState& get_state() const { return state_; }
+  const FinalKeyIndex& get_final_key_index() const { return final_key_index_; }
   /// True while the state lacks an order that the node has verified: one that is corrupt, or that
   /// could not be stored. The node must then hold no key, and only fetch orders.
   bool has_lost_orders() const { return has_lost_orders_; }
@@ -115,7 +117,8 @@ class RevocationLog {
 
   /// Returns the digest of the state of epoch 0.
   StateDigest compute_empty_digest() const;
-  /// True if `head` alone shows that its order, if genuine, adds to the state.
+  /// True if `head` alone shows that its order, if genuine, adds to the state or names its final
+  /// key.
   bool proves_new_state(const OrderHead& head) const;
 
   /// Verifies and stores a whole encoded order. The signature is checked before redundancy.
@@ -200,6 +203,7 @@ class RevocationLog {
   LostIdTracker tracker_;
   std::uint32_t load_count_ = 0;  // The store's load count that state_ and filter_ reflect.
   RevocationState state_;
+  FinalKeyIndex final_key_index_;
   std::uint32_t revision_ = 0;
   bool has_lost_orders_ = false;
   bool has_lost_ids_ = false;  // filter_ has ids that are neither stored nor identified.

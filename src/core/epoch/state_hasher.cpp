@@ -18,7 +18,56 @@ ByteView view_array_bytes(const Array& array) {
   return {reinterpret_cast<const std::uint8_t*>(array.data()), sizeof(array)};
 }
 
+StateHasher::LeafHash hash_block(Crypto& crypto, const IdBitmap::Block* block) {
+  if (block == nullptr) return {};
+  return take_prefix<StateHasher::LeafHash>(
+      crypto.compute_hash({to_bytes(kLeafLabel), view_array_bytes(*block)}));
+}
+
+Digest compute_root(Crypto& crypto, std::uint32_t rotation_count,
+                    const StateHasher::Leaves& leaves) {
+  return crypto.compute_hash(
+      {to_bytes(kTreeLabel), encode_integer<3>(rotation_count), view_array_bytes(leaves)});
+}
+
+/// `id_digest` covers the ids and the rotation count.
+StateDigest bind_assignments(Crypto& crypto, const Digest& id_digest,
+                             const AssignmentState& assignments) {
+  if (assignments.get_epoch_increment() == 0) return take_prefix<StateDigest>(id_digest);
+  return take_prefix<StateDigest>(
+      crypto.compute_hash({to_bytes(kAssignmentLabel), id_digest, assignments.encode_state()}));
+}
+
+Digest compute_id_chain(Crypto& crypto, std::uint32_t rotation_count,
+                        std::span<const EncodedId> ids) {
+  Digest chain{};
+  for (; ids.size() >= kDigestBlockIdCount; ids = ids.subspan(kDigestBlockIdCount))
+    chain = extend_digest(crypto, chain, rotation_count, ids.first(kDigestBlockIdCount));
+  return extend_digest(crypto, chain, rotation_count, ids);
+}
+
+Digest compute_id_tree(Crypto& crypto, std::uint32_t rotation_count,
+                       std::span<const EncodedId> ids) {
+  StateHasher::Leaves leaves{};
+  while (!ids.empty() && ids[0] <= kLastIndexedId) {
+    const std::size_t index = IdBitmap::get_block_index(decode_id(ids[0]));
+    IdBitmap::Block block{};
+    for (; !ids.empty() && IdBitmap::get_block_index(decode_id(ids[0])) == index;
+         ids = ids.subspan(1))
+      IdBitmap::set_bit(block, decode_id(ids[0]));
+    leaves[index] = hash_block(crypto, &block);
+  }
+  leaves.back() = take_prefix<StateHasher::LeafHash>(compute_id_chain(crypto, 0, ids));
+  return compute_root(crypto, rotation_count, leaves);
+}
+
 }  // namespace
+
+StateDigest compute_state_digest(Crypto& crypto, const RevocationState& state,
+                                 std::span<const EncodedId> ids) {
+  const auto compute = ids.size() <= kMaxChainedIdCount ? compute_id_chain : compute_id_tree;
+  return bind_assignments(crypto, compute(crypto, state.rotation_count, ids), state.assignments);
+}
 
 Digest extend_digest(Crypto& crypto, const Digest& chain, std::uint32_t rotation_count,
                      std::span<const EncodedId> block) {
@@ -33,14 +82,11 @@ StateDigest StateHasher::compute_digest(const RevocationState& state,
     digest = compute_chain(state.rotation_count, new_order, {});
   } else {
     refresh_leaves();
-    digest = new_order != nullptr ? compute_root(state.rotation_count, preview_leaves(*new_order))
-                                  : compute_root(state.rotation_count, leaves_);
+    digest = new_order != nullptr
+                 ? compute_root(crypto_, state.rotation_count, preview_leaves(*new_order))
+                 : compute_root(crypto_, state.rotation_count, leaves_);
   }
-  if (state.assignments.get_epoch_increment() != 0) {
-    digest = crypto_.compute_hash(
-        {to_bytes(kAssignmentLabel), digest, state.assignments.encode_state()});
-  }
-  return take_prefix<StateDigest>(digest);
+  return bind_assignments(crypto_, digest, state.assignments);
 }
 
 Digest StateHasher::compute_chain(std::uint32_t rotation_count, const StoredOrder* new_order,
@@ -53,17 +99,11 @@ Digest StateHasher::compute_chain(std::uint32_t rotation_count, const StoredOrde
   return chain;
 }
 
-StateHasher::LeafHash StateHasher::hash_block(const IdBitmap::Block* block) const {
-  if (block == nullptr) return {};
-  return take_prefix<LeafHash>(
-      crypto_.compute_hash({to_bytes(kLeafLabel), view_array_bytes(*block)}));
-}
-
 void StateHasher::refresh_leaves() const {
   for (std::size_t index = 0; index < kLeafCount; ++index) {
     if (is_cached_[index]) continue;
     leaves_[index] = index < IdBitmap::kBlockCount
-                         ? hash_block(store_.get_indexed_ids().find_block(index))
+                         ? hash_block(crypto_, store_.get_indexed_ids().find_block(index))
                          : take_prefix<LeafHash>(compute_chain(0, nullptr, kLastIndexedId));
     is_cached_[index] = true;
   }
@@ -83,14 +123,9 @@ StateHasher::Leaves StateHasher::preview_leaves(const StoredOrder& new_order) co
          reader.skip_id()) {
       IdBitmap::set_bit(block, decode_id(reader.peek_id()));
     }
-    leaves[index] = hash_block(&block);
+    leaves[index] = hash_block(crypto_, &block);
   }
   return leaves;
-}
-
-Digest StateHasher::compute_root(std::uint32_t rotation_count, const Leaves& leaves) const {
-  return crypto_.compute_hash(
-      {to_bytes(kTreeLabel), encode_integer<3>(rotation_count), view_array_bytes(leaves)});
 }
 
 }  // namespace fieldmesh

@@ -17,6 +17,10 @@ inline constexpr std::uint32_t kMaxChainedIdCount = 8192;
 Digest extend_digest(Crypto& crypto, const Digest& chain, std::uint32_t rotation_count,
                      std::span<const EncodedId> block);
 
+/// Returns the digest of `state`, whose revoked ids are `ids` in ascending order, without a store.
+StateDigest compute_state_digest(Crypto& crypto, const RevocationState& state,
+                                 std::span<const EncodedId> ids);
+
 /// The digest of a larger state is the root of a hash tree, whose leaves this class caches.
 class StateHasher {
  public:
@@ -30,21 +34,19 @@ class StateHasher {
   /// `state` has the counts and tables of the stored orders and of `new_order`, which may be null.
   StateDigest compute_digest(const RevocationState& state, const StoredOrder* new_order) const;
 
- private:
   /// One leaf for each block of the bitmap, and a last one for all higher ids.
   static constexpr std::size_t kLeafCount = IdBitmap::kBlockCount + 1;
   using LeafHash = Bytes<16>;
   using Leaves = std::array<LeafHash, kLeafCount>;
 
+ private:
   static std::size_t get_leaf_index(NodeId id) {
     return std::min(IdBitmap::get_block_index(id), IdBitmap::kBlockCount);
   }
   Digest compute_chain(std::uint32_t rotation_count, const StoredOrder* new_order,
                        const EncodedId& after) const;
-  LeafHash hash_block(const IdBitmap::Block* block) const;
   void refresh_leaves() const;
   Leaves preview_leaves(const StoredOrder& new_order) const;
-  Digest compute_root(std::uint32_t rotation_count, const Leaves& leaves) const;
 
   Crypto& crypto_;
   const OrderStore& store_;

@@ -37,7 +37,7 @@ tl::expected<LogPosition, LogError> append_order_chunk(RecordLog& log,
 
 StoredOrder::StoredOrder(const RecordLog& log, LogPosition head_position, ByteView unwritten_chunk)
     : log_(&log), head_position_(head_position), unwritten_suffix_(unwritten_chunk) {
-  Bytes<OrderLayout::kMaxHeaderBytes> bytes;
+  Bytes<OrderLayout::kMaxParsedBytes> bytes;
   log.read_payload(head_position, 0, bytes);
   header_ = parse_order_header(bytes).value_or(OrderHeader{});  // is_intact() reports corruption.
 }

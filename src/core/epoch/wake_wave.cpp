@@ -44,9 +44,10 @@ void WakeWave::record_progress() {
   stay_awake(now);
 }
 
-void WakeWave::handle_key_adoption() {
+void WakeWave::handle_key_adoption(bool is_awaiting_final_key) {
   // A key that some node has generated after a timeout is probably not the last.
-  if (get_key_origin(links_.keys.get_adopted_key().commitment) < KeyOrigin::kTimeout)
+  if (!is_awaiting_final_key &&
+      get_key_origin(links_.keys.get_adopted_key().commitment) < KeyOrigin::kTimeout)
     key_expected_until_ = {};
   if (are_neighbors_awake()) record_progress();
 }

@@ -31,7 +31,7 @@ class WakeWave final : public FrameSource {
   /// neighbours unless they are awake for the same reason.
   void record_progress();
   /// Prolongs a wave, but starts none: an insider can cause adoptions.
-  void handle_key_adoption();
+  void handle_key_adoption(bool is_awaiting_final_key);
   /// Wakes the neighbours for a head that is not verified yet, within the budget.
   void wake_speculatively();
 

@@ -34,6 +34,11 @@ class Crypto {
   /// X25519. Returns nullopt if `public_key` has low order.
   virtual std::optional<Secret<32>> compute_shared_secret(const PrivateKey& private_key,
                                                           const PublicKey& public_key) = 0;
+  /// Returns the X25519 form of `root_key`. Only a pump calls it, so a controller's platform need
+  /// not override it.
+  virtual std::optional<PublicKey> convert_root_key(const RootPublicKey& /*root_key*/) {
+    return std::nullopt;
+  }
   /// Ed25519.
   [[nodiscard]] virtual bool verify_signature(const RootPublicKey& root_key, ByteView message,
                                               const Signature& signature) = 0;

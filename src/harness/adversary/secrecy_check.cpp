@@ -145,6 +145,28 @@ nlohmann::ordered_json run_trials(Knowledge& knowledge, const std::deque<ByteVie
           {"opened", opened_count}};
 }
 
+/// Adds the final keys whose seals a stolen pump opens.
+void open_stolen_seals(Knowledge& knowledge) {
+  std::map<NodeId, SealSecret> seal_secrets;
+  for (const auto& [id, identity] : knowledge.secrets.get_identities()) {
+    if (const auto secret = compute_seal_secret(knowledge.crypto, identity))
+      seal_secrets[id] = *secret;
+  }
+  if (seal_secrets.empty()) return;
+  MemoryFlash flash;
+  NullObserver observer;
+  RevocationLog log(flash, knowledge.crypto, knowledge.root_key, observer);
+  for (const ByteVector& order : knowledge.signed_orders) {
+    if (!log.add_order(order)) continue;
+    for (const auto& [id, secret] : seal_secrets) {
+      const RevocationState& state = log.get_state();
+      if (const auto key =
+              open_final_key(knowledge.crypto, secret, state, parse_order(order).value()))
+        knowledge.secrets.add_epoch_key(*key, state.digest, id);
+    }
+  }
+}
+
 /// A key is bound to one state: the one that its first honest adopter had at that moment. Returns
 /// the number of adopted keys that the adversary holds.
 std::size_t check_adopted_keys(const StolenSecrets& secrets, ScenarioRun& run, ViolationList& log) {
@@ -189,6 +211,7 @@ nlohmann::ordered_json check_secrecy(Knowledge& knowledge, ScenarioRun& run, Sce
   nlohmann::ordered_json report;
   report["stolen_node_count"] = knowledge.secrets.get_identities().size();
   report["control"] = run_control(knowledge, run.get_field(), frames, end_time, log);
+  open_stolen_seals(knowledge);
   report["obtained_epoch_key_count"] = check_adopted_keys(knowledge.secrets, run, log);
   report["trials"] = run_trials(knowledge, frames, end_time, log);
   return report;

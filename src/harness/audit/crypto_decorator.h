@@ -28,6 +28,9 @@ class CryptoDecorator : public Crypto {
                                                   const PublicKey& public_key) override {
     return inner_.compute_shared_secret(private_key, public_key);
   }
+  std::optional<PublicKey> convert_root_key(const RootPublicKey& root_key) override {
+    return inner_.convert_root_key(root_key);
+  }
   bool verify_signature(const RootPublicKey& root_key, ByteView message,
                         const Signature& signature) override {
     return inner_.verify_signature(root_key, message, signature);

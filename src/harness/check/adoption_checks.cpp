@@ -1,4 +1,7 @@
 // Liveness of rotations: every connected honest node gets the new key, and the same one.
+#include <set>
+
+#include "core/wire/codec.h"
 #include "harness/check/checks.h"
 #include "harness/check/tally.h"
 
@@ -128,6 +131,30 @@ void check_key_agreement(const Evidence& evidence, ViolationList& violations) {
     violations.add_violation("key_agreement", evidence.end_time, evidence.field.get_id(node),
                              "ends with key {:016x} of epoch {}, unlike most of its component",
                              entry.key_id, entry.epoch);
+  }
+}
+
+void check_final_key(const Evidence& evidence, ViolationList& violations) {
+  std::set<std::uint64_t> final_key_ids;
+  for (const Step& step : evidence.run.get_steps()) {
+    const auto header = parse_order_header(step.order.bytes);
+    if (header && header->final_key)
+      final_key_ids.insert(Reader(header->final_key->commitment_prefix).read_u64());
+  }
+  for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
+    const std::span<const KeyEntry> entries = evidence.keys.get_entries(node);
+    for (std::size_t index = 1; index < entries.size(); ++index) {
+      // A lost disk has its own entry, so the previous entry is always on the present disk.
+      const KeyEntry& previous = entries[index - 1];
+      const KeyEntry& entry = entries[index];
+      if (!entry.is_adoption || entry.epoch != previous.epoch || entry.key_id == previous.key_id ||
+          !final_key_ids.contains(previous.key_id) ||
+          !evidence.truth.get_phase(entry.time).is_active(node))
+        continue;
+      violations.add_violation("final_key", entry.time, evidence.field.get_id(node),
+                               "replaced the final key of epoch {} by key {:016x}", entry.epoch,
+                               entry.key_id);
+    }
   }
 }
 

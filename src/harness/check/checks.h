@@ -20,6 +20,7 @@ void check_revoked_excluded(const Evidence& evidence, ViolationList& violations)
 void check_epoch_monotonic(const Evidence& evidence, ViolationList& violations);
 void check_orders_authentic(const Evidence& evidence, ViolationList& violations);
 void check_key_withheld(const Evidence& evidence, ViolationList& violations);
+void check_final_key(const Evidence& evidence, ViolationList& violations);
 
 // Liveness.
 void check_adoption_deadline(const Evidence& evidence, ViolationList& violations);

@@ -33,6 +33,10 @@ class MeteredCrypto final : public Crypto {
                                                   const PublicKey& public_key) override {
     return charge_cost(kX25519Cost).compute_shared_secret(private_key, public_key);
   }
+  /// Its subgroup check is one scalar multiplication.
+  std::optional<PublicKey> convert_root_key(const RootPublicKey& root_key) override {
+    return charge_cost(kX25519Cost).convert_root_key(root_key);
+  }
   bool verify_signature(const RootPublicKey& root_key, ByteView message,
                         const Signature& signature) override {
     return charge_cost(kSignatureCheckCost).verify_signature(root_key, message, signature);

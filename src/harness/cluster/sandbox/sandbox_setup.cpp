@@ -93,7 +93,7 @@ Result<SandboxConfig> generate_sandbox(const MeshDirectory& directory,
   SystemEntropy entropy;
   FIELDMESH_TRY_ASSIGN(const Authority authority, create_authority(directory, sites, entropy));
   for (const Site& site : sites) {
-    Identity identity = authority.issue_identity(entropy, site.id, site.role, site.pump_id);
+    Identity identity = authority.derive_identity(site);
     if (site.role == Role::kController)
       identity.standbys =
           to_standbys(std::ranges::find(sites, site.pump_id, &Site::id)->standby_ids);
