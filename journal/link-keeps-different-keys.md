@@ -30,3 +30,6 @@ revoked node learns either key, and a link uses both. Refusing the late key woul
 
 **Test.** `HonestLinkAgreesAlthoughInsidersHaveUsedUpItsQuota`. The late key is the expected failure
 `test_insider_cannot_replace_the_key_after_the_deadline`.
+
+**Resolved** by the [final key](final-key.md), which is the table's last row with wraps for a few pumps only. `FinalKeyTest.InsiderCannotReplaceItEvenAfterARestart`
+replaces the expected failure.
