@@ -36,7 +36,7 @@ first pump 19 hops from the hand-over; one seed, 4 rotations:
 
 I had guessed that the traffic under the drawn key slows the final key down. It does not. And the drawn key's offers are what repairs an order that
 is lost on its first hops: without them the order itself stalled for over a second. A drawn key also keeps the
-lockout as fast as before where no pump answers. `key-front.patch` has the waiting variant.
+lockout as fast as before where no pump answers. [The key front](key-front.md) has the patch.
 
 ## Nodes of one state that differ on the final key
 
@@ -46,7 +46,15 @@ a node sends that order to a neighbour that contests the key. An order of over 3
 
 ## Results
 
-RESULTS
+Last adoption of the final key on that strip, 3 seeds with 4 rotations each:
+
+| Field | Before | After |
+| --- | --- | --- |
+| Quiet | 1.06 to 1.16 s | 0.97 to 1.18 s |
+| An insider with every attack near the hand-over | A later key at any time | 0.92 to 1.92 s |
+
+In the quiet field a rotation takes 8.5 frames per node instead of 7.5, because a quarter of the nodes adopt twice, and the same charge of 11 mC. Nothing
+changes between rotations. The key no longer falls behind the order over the whole field, because each pump starts it again.
 
 ## What remains
 

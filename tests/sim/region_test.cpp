@@ -71,7 +71,12 @@ TEST(RegionTest, ResultDoesNotDependOnTheThreadCount) {
 }
 
 TEST(RegionTest, ReportHasTheAttacksAndKeysOfEveryRegion) {
-  const nlohmann::ordered_json report = record_trace(kScenario, 1).report;
+  // The first order is lost with its node. The mesh then has no final key, and adopts the thief's.
+  std::string scenario(kScenario);
+  scenario.insert(scenario.find("{ at_s = 2,"), R"(
+    { at_s = 1.5, action = "revoke", nodes = [59], via = [60] },
+    { at_s = 1.501, action = "kill", nodes = [60] },)");
+  const nlohmann::ordered_json report = record_trace(scenario, 1).report;
   EXPECT_GT(report["attack_attempts"]["grind_key"], 0);
   // Those of the two epochs, and the ones that the second region's thief has generated.
   EXPECT_GT(report["secrecy"]["obtained_epoch_key_count"], 2);
