@@ -124,7 +124,8 @@ TEST(AttackEffectTest, ThiefWithoutAttacksFollowsProtocolThroughRestart) {
   const Measurements measurements = mesh.simulation.collect_measurements();
   EXPECT_THAT(measurements.attack_attempts, testing::Each(0U));
   EXPECT_THAT(measurements.violations, IsEmpty());
-  EXPECT_EQ(measurements.extra["secrecy"]["obtained_epoch_key_count"], 2);
+  // That of epoch 0, the one that node 2 has drawn, and the final one.
+  EXPECT_EQ(measurements.extra["secrecy"]["obtained_epoch_key_count"], 3);
 }
 
 }  // namespace

@@ -51,7 +51,8 @@ TEST_F(SecrecyTest, ThiefOpensEverythingBeforeRevocationAndNothingAfter) {
   const Measurements measurements = check_air();
   EXPECT_THAT(measurements.violations, testing::IsEmpty());
   const auto& secrecy = measurements.extra["secrecy"];
-  EXPECT_EQ(secrecy["obtained_epoch_key_count"], 2);
+  // That of epoch 0, and the drawn and the final key of the rotation.
+  EXPECT_EQ(secrecy["obtained_epoch_key_count"], 3);
   for (const auto& [kind, counts] : secrecy["control"].items()) {
     EXPECT_GT(counts["opened"], 0) << kind;
     EXPECT_EQ(counts["opened"], counts["tried"]) << kind;
