@@ -27,7 +27,8 @@ std::size_t run_hand_over(PowerMode power_mode, const NodeIds& via, Duration max
   return key_ids.size();
 }
 
-TEST_P(RotationTest, HandOverAtLeaf) { EXPECT_EQ(run_hand_over(GetParam(), {NodeId{12}}, 5s), 1U); }
+// The leaf draws a key, and the final one replaces it.
+TEST_P(RotationTest, HandOverAtLeaf) { EXPECT_EQ(run_hand_over(GetParam(), {NodeId{12}}, 5s), 2U); }
 
 TEST_P(RotationTest, HandOverAtPump) { EXPECT_EQ(run_hand_over(GetParam(), {kPump}, 5s), 1U); }
 
@@ -41,6 +42,7 @@ TEST_P(RotationTest, HandOverAtRevokedNode) {
 
 TEST_P(RotationTest, HandOverAtNodeThatDiesAfterReachingOneNeighbor) {
   constexpr NodeId kVia{6};
+  constexpr NodeId kNeighbor{5};
   FaultScenario scenario(GetParam(), 6, 1);
   scenario.loss = 0;
   scenario.add_rotation(10s, {kVia});
@@ -48,7 +50,7 @@ TEST_P(RotationTest, HandOverAtNodeThatDiesAfterReachingOneNeighbor) {
   reference.restrict_to_chain();
   ScenarioTime kill_time = kMaxTime;
   reference.add_frame_tap([&](NodeId sender, const Frame& frame) {
-    if (sender == kVia || frame.header.type != FrameType::kKeyOffer) return;
+    if (sender != kNeighbor || frame.header.type != FrameType::kKeyOffer) return;
     kill_time = std::min(kill_time, reference.simulation.get_time());
   });
   reference.simulation.run_until(15s);
@@ -58,7 +60,7 @@ TEST_P(RotationTest, HandOverAtNodeThatDiesAfterReachingOneNeighbor) {
   FaultMesh mesh(scenario);
   mesh.restrict_to_chain();
   mesh.simulation.run_until(15s);
-  EXPECT_GT(mesh.find_adoption_time(kPump, 1), kill_time);
+  EXPECT_GT(mesh.find_events(EventType::kEpoch, kNeighbor).back().time, kill_time);
   mesh.expect_common_key(1);
   mesh.expect_no_violation();
 }
@@ -144,15 +146,19 @@ TEST_P(RotationTest, KeyOfferOvertakesQueuedPackets) {
   ASSERT_GE(status.queued_packet_count, 6U);
 
   std::vector<FrameType> types;
+  std::set<KeyId> key_ids;
   mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
     const FrameType type = frame.header.type;
     if (sender != kRelay || (type != FrameType::kPacket && type != FrameType::kKeyOffer)) return;
     types.push_back(type);
-    EXPECT_EQ(frame.header.key_id, get_key_id(status.key_commitment.value()));
+    key_ids.insert(frame.header.key_id);
   });
   mesh.set_link_blocked(kRelay, kPump, false);
   expect_all_acknowledged(mesh.expect_no_violation());
   ASSERT_GT(types.size(), status.queued_packet_count);
+  // Only the key that the relay has drawn and the final one are used.
+  EXPECT_EQ(key_ids, (std::set{get_key_id(status.key_commitment.value()),
+                               get_key_id(mesh.get_status(kRelay).key_commitment.value())}));
   // One burst may start during the offer's random delay.
   const auto offer_index = std::ranges::find(types, FrameType::kKeyOffer) - types.begin();
   EXPECT_LE(static_cast<std::size_t>(offer_index), kMaxBurstFrameCount);
