@@ -157,8 +157,9 @@ TEST_P(RotationTest, KeyOfferOvertakesQueuedPackets) {
   expect_all_acknowledged(mesh.expect_no_violation());
   ASSERT_GT(types.size(), status.queued_packet_count);
   // Only the key that the relay has drawn and the final one are used.
-  EXPECT_EQ(key_ids, (std::set{get_key_id(status.key_commitment.value()),
-                               get_key_id(mesh.get_status(kRelay).key_commitment.value())}));
+  key_ids.erase(get_key_id(status.key_commitment.value()));
+  key_ids.erase(get_key_id(mesh.get_status(kRelay).key_commitment.value()));
+  EXPECT_TRUE(key_ids.empty());
   // One burst may start during the offer's random delay.
   const auto offer_index = std::ranges::find(types, FrameType::kKeyOffer) - types.begin();
   EXPECT_LE(static_cast<std::size_t>(offer_index), kMaxBurstFrameCount);

@@ -44,9 +44,14 @@ AttackBurst offer_key(AttackContext& context, NodeId victim, const RevocationSta
   return burst;
 }
 
+/// Unlike generate_key(), it also returns keys that have the rank of a final key.
 EpochKey generate_own_key(AttackContext& context, const RevocationState& state) {
-  return generate_key(context.knowledge.crypto, context.entropy, state, KeyOrigin::kHandOver,
-                      kNoKeyId);
+  while (true) {
+    EpochKey key = bind_key(context.knowledge.crypto, state.epoch, state.digest,
+                            context.entropy.generate_array<SymmetricKey>());
+    if (get_key_origin(key.commitment) == KeyOrigin::kHandOver && key.get_id() != kNoKeyId)
+      return key;
+  }
 }
 
 AttackBurst offer_own_key(AttackContext& context, NodeId victim, const RevocationState& state,
