@@ -127,6 +127,13 @@ Result<std::vector<SignedOrder>> Authority::sign_cumulative_orders(
   return orders;
 }
 
+SignedUpdate Authority::sign_update(UpdateManifest manifest, ByteVector content) const {
+  manifest.content_bytes = static_cast<std::uint32_t>(content.size());
+  split_content(content, manifest.serial, manifest.first_hash);
+  manifest.signature = sign_message(build_signed_message(manifest));
+  return {manifest, std::move(content)};
+}
+
 Signature Authority::sign_message(ByteView message) const {
   Signature signature;
   crypto_sign_detached(signature.data(), nullptr, message.data(), message.size(),

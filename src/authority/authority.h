@@ -10,6 +10,7 @@
 #include "core/epoch/order.h"
 #include "core/identity/identity.h"
 #include "crypto/host_crypto.h"
+#include "host/signed_update.h"
 #include "host/site.h"
 #include "host/text.h"
 
@@ -73,6 +74,9 @@ class Authority final : private RootSigner {
   /// order cannot list every id, signs every live order again, and then a rotation with the table.
   [[nodiscard]] Result<std::vector<SignedOrder>> sign_cumulative_orders(
       std::optional<std::uint32_t> rotation_count = {});
+
+  /// Fills in the size, the hash and the signature of `manifest`. No ledger records it.
+  SignedUpdate sign_update(UpdateManifest manifest, ByteVector content) const;
 
  private:
   Signature sign_message(ByteView message) const override;

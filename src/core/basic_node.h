@@ -46,6 +46,7 @@ class BasicNode : public Node, private NetworkClient {
     return revocations_.find_assignment_order();
   }
   const RevocationLog* find_revocation_log() const final { return &revocations_; }
+  Updater* find_updater() final { return mesh_.find_updater(); }
   const RevocationLog& get_revocation_log() const { return revocations_; }
 
  protected:
@@ -60,7 +61,8 @@ class BasicNode : public Node, private NetworkClient {
         pages_(platform.flash),
         revocations_(pages_, platform.crypto, identity_.root_key, observer, floor),
         mesh_memory_(memory_arguments...),
-        mesh_({platform.clock, platform.entropy, platform.crypto, pages_, platform.radio},
+        mesh_({platform.clock, platform.entropy, platform.crypto, pages_, platform.radio,
+               platform.update},
               identity_, settings, mesh_memory_.get_tables(), revocations_, *this, observer),
         transport_(make_transport({platform.clock, platform.entropy, platform.crypto, identity_,
                                    revocations_, mesh_, observer},

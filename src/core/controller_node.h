@@ -46,6 +46,11 @@ class BasicControllerNode final : public BasicNode<MeshMemoryType, ControllerTra
   std::optional<Instant> get_valve_close_time() const {
     return get_transport().get_valve().get_close_time();
   }
+  /// True if the host should install the staged image now. A restart would close an open valve.
+  bool is_installation_due() {
+    const Updater* updater = this->find_updater();
+    return updater != nullptr && updater->is_activation_due() && !get_valve_close_time();
+  }
   ValveVersion get_valve_version() const { return get_transport().get_valve().get_version(); }
 };
 

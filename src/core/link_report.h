@@ -17,6 +17,6 @@ struct LinkReport {
 };
 
 /// As many as fit in one segment beside a DeviceReport.
-using LinkReports = StaticVector<LinkReport, 28>;
+using LinkReports = StaticVector<LinkReport, 27>;
 
 }  // namespace fieldmesh

@@ -45,6 +45,9 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
   scheduler.add_source(path_search_, kData, Readiness::kReconciled);
   scheduler.add_source(receipt_relay_, kData, Readiness::kReconciled);
   scheduler.add_source(forwarder_, kData, Readiness::kReconciled);
+  if (platform.update.flash == nullptr) return;
+  scheduler.add_source(
+      updater_.emplace(environment_, platform.update, links_, revocations, reconciler_), kData);
 }
 
 Instant Mesh::run_timers() {
@@ -58,6 +61,7 @@ Instant Mesh::run_timers() {
   deadline = std::min(deadline, route_checker_.run_timers(now));
   deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
                        reverse_paths_.run_timers(now)});
+  if (updater_) deadline = std::min(deadline, updater_->run_timers(now));
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
   if (now < key_manager_.get_shutdown_time())
     deadline = std::min(deadline, links_.scheduler.start_next_transmission(get_readiness()));
@@ -109,6 +113,7 @@ void Mesh::dispatch_link_change(const LinkEvent& event) {
   reverse_paths_.handle_link_change(event);
   router_.handle_link_change(event);
   forwarder_.handle_link_change(event);
+  if (updater_) updater_->handle_link_change(event);
 }
 
 void Mesh::handle_state_change() {
@@ -122,6 +127,7 @@ void Mesh::handle_state_change() {
   route_checker_.handle_state_change();
   receipt_relay_.handle_state_change();
   replica_tracker_.handle_state_change();
+  if (updater_) updater_->handle_state_change();
   client_.handle_state_change();
 }
 

@@ -8,6 +8,7 @@
 #include "core/mesh_status.h"
 #include "core/routing/beacon_receiver.h"
 #include "core/routing/route_checker.h"
+#include "core/update/updater.h"
 
 namespace fieldmesh {
 
@@ -28,6 +29,7 @@ class Mesh final : public Network, private EpochListener {
     return dissemination_.submit_order(order);
   }
   MeshStatus get_status() const;
+  Updater* find_updater() { return updater_ ? &*updater_ : nullptr; }
   PowerSupply& get_power_supply() { return links_.power_supply; }
 
   bool is_reachable(NodeId destination) const override;
@@ -37,6 +39,9 @@ class Mesh final : public Network, private EpochListener {
   LinkReport get_uplink(NodeId pump) const override;
   LinkReports list_links() const override;
   NodeId get_key_suspect() const override { return key_manager_.get_key_suspect(); }
+  FirmwareReport get_firmware_report() const override {
+    return updater_ ? updater_->get_report() : FirmwareReport{};
+  }
   Duration estimate_round_trip(NodeId pump) const override;
   bool has_segment_capacity() const override { return forwarder_.get_queue().has_own_capacity(); }
   bool has_expedited_capacity() const override {
@@ -107,6 +112,7 @@ class Mesh final : public Network, private EpochListener {
   ReceiptRelay receipt_relay_;
   RouteChecker route_checker_;
   ReplicaTracker replica_tracker_{environment_, links_.neighbors, revocations_, monitor_};
+  std::optional<Updater> updater_;
   /// Acknowledged frames under a key that has not arrived yet. The oldest is dropped.
   StaticVector<FrameBuffer, kMaxBurstFrameCount> deferred_frames_;
 };

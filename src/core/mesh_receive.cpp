@@ -29,6 +29,8 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
     dissemination_.handle_order_broadcast(*frame);
   } else if (header.type == FrameType::kWake) {
     dissemination_.handle_wake_frame(frame->body);
+  } else if (is_frozen(header.type)) {
+    if (updater_) updater_->handle_frozen_frame(*frame);
   } else if (is_handshake(header.type)) {
     handshake_.handle_frame(*frame, received.snr_db, received.received_at);
   } else {
@@ -88,6 +90,9 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
       return dissemination_.handle_order_chunk(frame);
     case FrameType::kConfirmation:
       return dispatch_confirmation(frame);
+    case FrameType::kUpdate:
+      if (updater_) updater_->handle_link_frame(frame);
+      return;
     case FrameType::kPacket:
       return forwarder_.handle_packet(frame);
     case FrameType::kReceipts:

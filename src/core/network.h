@@ -10,6 +10,7 @@
 
 #include "core/base/static_vector.h"
 #include "core/base/types.h"
+#include "core/firmware_report.h"
 #include "core/limits.h"
 #include "core/link_report.h"
 
@@ -50,6 +51,7 @@ class Network {
   virtual LinkReports list_links() const = 0;
   /// Returns a neighbour that keeps showing better keys for the current state, or kNoNode.
   virtual NodeId get_key_suspect() const = 0;
+  virtual FirmwareReport get_firmware_report() const { return {}; }
   /// Returns the round trip to `pump` over a busy and lossy route, or 0 if there is none.
   virtual Duration estimate_round_trip(NodeId pump) const = 0;
   /// True if the queue has room for one more of this node's own segments.

@@ -17,6 +17,8 @@
 
 namespace fieldmesh {
 
+class Updater;
+
 struct NodeStatus {
   MeshStatus mesh;
   /// Messages in the outbox that are neither acknowledged nor failed.
@@ -53,6 +55,8 @@ class Node {
   virtual std::optional<StoredOrder> find_assignment_order() const { return std::nullopt; }
   /// Returns nullptr if the node stores no orders.
   virtual const RevocationLog* find_revocation_log() const { return nullptr; }
+  /// Returns nullptr if the node has no update flash.
+  virtual Updater* find_updater() { return nullptr; }
 
  protected:
   ~Node() = default;

@@ -29,6 +29,8 @@ class Observer {
   virtual void on_valve_changed(bool /*is_open*/) {}
   /// A pump durably recorded what `controller` did with the valve command `id`.
   virtual void on_valve_reported(NodeId /*controller*/, MessageId /*id*/) {}
+  /// The update flash durably holds the whole verified image with this serial.
+  virtual void on_image_stored(std::uint32_t /*serial*/) {}
 
   // Audit events, from which a host can check the revocation and retirement rules.
 

@@ -40,7 +40,7 @@ class CcmContext {
 
 }  // namespace
 
-Digest LibraryCrypto::compute_hash(ByteParts parts) {
+Digest LibraryCrypto::hash_parts(ByteParts parts) {
   Digest digest;
   compute_blake2b({}, parts, digest);
   return digest;
@@ -89,8 +89,8 @@ std::optional<Secret<32>> LibraryCrypto::compute_shared_secret(const PrivateKey&
   return secret;
 }
 
-bool LibraryCrypto::verify_signature(const RootPublicKey& root_key, ByteView message,
-                                     const Signature& signature) {
+bool LibraryCrypto::check_signature(const RootPublicKey& root_key, ByteView message,
+                                    const Signature& signature) {
   return crypto_sign_verify_detached(signature.data(), message.data(), message.size(),
                                      root_key.data()) == 0;
 }

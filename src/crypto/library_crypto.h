@@ -8,7 +8,12 @@ namespace fieldmesh {
 /// Stateless, so threads may share one instance.
 class LibraryCrypto : public Crypto {
  public:
-  Digest compute_hash(ByteParts parts) final;
+  /// compute_hash() and verify_signature() without an instance, which would link every method.
+  static Digest hash_parts(ByteParts parts);
+  static bool check_signature(const RootPublicKey& root_key, ByteView message,
+                              const Signature& signature);
+
+  Digest compute_hash(ByteParts parts) final { return hash_parts(parts); }
   Secret<32> compute_prf(ByteView key, ByteParts parts) final;
   void seal_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,
                  ByteView plaintext, MutableByteView output) final;
@@ -19,7 +24,9 @@ class LibraryCrypto : public Crypto {
   std::optional<Secret<32>> compute_shared_secret(const PrivateKey& private_key,
                                                   const PublicKey& public_key) final;
   [[nodiscard]] bool verify_signature(const RootPublicKey& root_key, ByteView message,
-                                      const Signature& signature) final;
+                                      const Signature& signature) final {
+    return check_signature(root_key, message, signature);
+  }
 
  protected:
   /// A subclass initializes the libraries as its platform requires.

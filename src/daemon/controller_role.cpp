@@ -27,6 +27,7 @@ class ControllerRole final : public NodeRole {
   }
 
   Node& get_node() override { return node_; }
+  bool is_installation_due() override { return node_.is_installation_due(); }
   std::optional<NodeId> get_pump_id() const override { return node_.get_pump_id(); }
   std::optional<std::string> get_storage_error() const override { return archive_.get_error(); }
 

@@ -46,6 +46,8 @@ class DataDirectory {
                                                             const Identity& identity);
 
   std::filesystem::path get_flash_path() const { return path_ / "flash.bin"; }
+  std::filesystem::path get_update_path() const { return path_ / "update.bin"; }
+  std::filesystem::path get_image_path() const { return path_ / "image"; }
   std::filesystem::path get_database_path() const { return path_ / "station.db"; }
   std::filesystem::path get_inbox_archive_path() const { return path_ / "inbox"; }
   std::filesystem::path get_high_water_mark_path() const { return path_ / "high_water_mark"; }

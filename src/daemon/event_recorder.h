@@ -5,6 +5,7 @@
 
 #include "core/observer.h"
 #include "daemon/event_log.h"
+#include "daemon/host_clock.h"
 
 namespace fieldmesh::daemon {
 
@@ -24,6 +25,7 @@ class EventRecorder final : public Observer {
   const EventLog& get_log() const { return log_; }
   /// Returns nullopt if there was no event and no new message since the previous call.
   std::optional<Changes> take_changes();
+  std::optional<client::Timestamp> get_image_stored_time() const { return image_stored_at_; }
   /// Records no adoption of epoch 0.
   void hide_provisioned_key() { is_provisioned_key_hidden_ = true; }
 
@@ -32,6 +34,7 @@ class EventRecorder final : public Observer {
   void on_revocation(NodeId id) override;
   void on_valve_changed(bool is_open) override;
   void on_route_changed(bool is_reachable) override;
+  void on_image_stored(std::uint32_t /*serial*/) override { image_stored_at_ = get_timestamp(); }
   void on_inbox_changed() override { has_changes_ = true; }
   void on_message_settled(NodeId receiver, MessageId id, MessageState state) override;
 
@@ -45,6 +48,7 @@ class EventRecorder final : public Observer {
   std::vector<NodeId> revoked_ids_;
   client::Timestamp revoked_at_;
   std::set<NodeId> reported_ids_;
+  std::optional<client::Timestamp> image_stored_at_;
   Changes changes_;
   bool has_changes_ = false;
   bool is_provisioned_key_hidden_ = false;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "daemon/firmware_methods.h"
 #include "host/assignment_map.h"
 
 namespace fieldmesh::daemon {
@@ -101,6 +102,8 @@ Json list_revocations(NodeHost& host, Request& request) {
 Json execute_method(NodeHost& host, const std::string& method, Request& request) {
   if (method == "status") return get_status(host, request);
   if (method == "revocations") return list_revocations(host, request);
+  if (method == "firmware_status") return get_firmware_status(host, request);
+  if (method == "firmware_stage") return stage_firmware(host, request);
   if (auto result = host.get_role().execute_method(method, request)) return *std::move(result);
   throw RequestFailure(kBadRequest,
                        fmt::format("a {} has no method {}",

@@ -26,9 +26,11 @@ std::vector<NodeId> read_order_ids(const RevocationLog& log, std::size_t order_i
 
 NodeHost::NodeHost(asio::io_context& io_context, const Identity& identity, DataDirectory& directory,
                    FileFlash& flash, const RadioFactory& create_radio)
-    : identity_(identity),
+    : io_context_(io_context),
+      identity_(identity),
       directory_(directory),
       flash_(flash),
+      update_file_(directory.get_update_path()),
       boot_id_{Reader(entropy_.generate_array<Bytes<8>>()).read_u64()},
       recorder_(boot_id_, identity.pump_id),
       radio_(create_radio(identity.get_id(), clock_,
@@ -44,10 +46,16 @@ NodeHost::NodeHost(asio::io_context& io_context, const Identity& identity, DataD
       poll_timer_(io_context),
       retry_timer_(io_context) {}
 
+void NodeHost::set_installer(const std::filesystem::path& program, const UpdateName& board) {
+  board_ = board;
+  installer_.emplace(io_context_, program, directory_.get_image_path(), [this] { run_timers(); });
+}
+
 Result<> NodeHost::start_node(const MeshSettings& settings, const RoleFactory& create_role) {
   restate_revocations();
-  const Platform platform{clock_, entropy_, crypto_, flash_, *radio_};
+  const Platform platform{clock_, entropy_, crypto_, flash_, *radio_, {&update_file_, board_}};
   FIELDMESH_TRY_ASSIGN(role_, create_role({platform, identity_, settings, recorder_, directory_}));
+  if (Updater* updater = get_node().find_updater()) Installer::resolve_interrupted_run(*updater);
   // A failing disk must not keep the node out of a key rotation, so run_timers() retries it.
   if (auto result = directory_.record_boot({boot_id_, get_node().get_status().last_inbox_cursor});
       !result) {
@@ -75,6 +83,8 @@ void NodeHost::restate_revocations() {
 
 void NodeHost::run_timers() {
   schedule_timer(get_node().run_timers());
+  if (installer_ && !installer_->is_running() && role_->is_installation_due())
+    installer_->start_program(get_updater());
   role_->archive_inbox();
   retry_flash_sync();
   update_storage_error();

@@ -7,8 +7,10 @@
 #include "daemon/event_recorder.h"
 #include "daemon/file_flash.h"
 #include "daemon/host_clock.h"
+#include "daemon/installer.h"
 #include "daemon/node_role.h"
 #include "daemon/radio_factory.h"
+#include "daemon/update_file.h"
 
 namespace fieldmesh::daemon {
 
@@ -20,6 +22,8 @@ class NodeHost {
   NodeHost(asio::io_context& io_context, const Identity& identity, DataDirectory& directory,
            FileFlash& flash, const RadioFactory& create_radio);
 
+  /// Precedes start_node(). Without it, the node only relays images.
+  void set_installer(const std::filesystem::path& program, const UpdateName& board);
   /// Must succeed before any other method is used.
   [[nodiscard]] Result<> start_node(const MeshSettings& settings, const RoleFactory& create_role);
   /// Required after every non-const call of the node.
@@ -35,6 +39,12 @@ class NodeHost {
 
   NodeRole& get_role() { return *role_; }
   Node& get_node() { return role_->get_node(); }
+  Updater& get_updater() { return *get_node().find_updater(); }
+  const UpdateFile& get_update_file() const { return update_file_; }
+  /// When this process stored the last part of an image.
+  std::optional<client::Timestamp> get_image_stored_time() const {
+    return recorder_.get_image_stored_time();
+  }
   const Identity& get_identity() const { return identity_; }
   client::BootId get_boot_id() const { return boot_id_; }
   const BootHistory& get_boots() const { return directory_.get_boots(); }
@@ -50,9 +60,12 @@ class NodeHost {
   void update_storage_error();
   void update_quarantine();
 
+  asio::io_context& io_context_;
   const Identity& identity_;
   DataDirectory& directory_;
   FileFlash& flash_;
+  UpdateFile update_file_;
+  UpdateName board_{};
   HostClock clock_;
   HostCrypto crypto_;
   SystemEntropy entropy_;
@@ -66,6 +79,7 @@ class NodeHost {
   bool is_poll_scheduled_ = false;
   std::set<ByteVector> refused_orders_;
   asio::steady_timer retry_timer_;
+  std::optional<Installer> installer_;
   ChangeHandler change_handler_;
   std::optional<std::string> storage_error_;
   Instant flash_retry_at_{};

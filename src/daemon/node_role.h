@@ -5,6 +5,7 @@
 
 #include "client/request.h"
 #include "core/node.h"
+#include "core/update/updater.h"
 #include "daemon/data_directory.h"
 #include "pump/quarantine.h"
 
@@ -32,6 +33,7 @@ class NodeRole {
   virtual void release_inbox(InboxCursor cursor) { get_node().release_inbox(cursor); }
   /// Follows every non-const call of the node.
   virtual void archive_inbox() {}
+  virtual bool is_installation_due() { return get_node().find_updater()->is_activation_due(); }
   /// A controller's current pump.
   virtual std::optional<NodeId> get_pump_id() const { return std::nullopt; }
   /// True if the effect of `method` may wait for a commit that it shares with later requests.

@@ -6,6 +6,7 @@
 #include "client/protocol.h"
 #include "host/command_line.h"
 #include "host/result.h"
+#include "host/signed_update.h"
 #include "radio/profile_names.h"
 
 namespace fieldmesh::daemon {
@@ -54,6 +55,23 @@ void add_radio_options(CLI::App& app, DaemonOptions& options) {
   });
 }
 
+void add_installer_options(CLI::App& app, DaemonOptions& options) {
+  CLI::Option* const installer =
+      app.add_option("--installer", options.installer_path,
+                     "Run as PROGRAM IMAGE VERSION when an image for this node is activated")
+          ->type_name("PROGRAM")
+          ->check(CLI::ExistingFile);
+  const auto set_board = [&options](const std::string& text) {
+    const Result<UpdateName> board = parse_update_name(text, "the name");
+    if (!board) throw CLI::ValidationError("--board", board.error().message);
+    options.board = *board;
+  };
+  app.add_option_function<std::string>("--board", set_board, "The board of the images to install")
+      ->type_name("NAME")
+      ->default_str(format_update_name(options.board))
+      ->needs(installer);
+}
+
 }  // namespace
 
 tl::expected<DaemonOptions, int> parse_options(int argument_count, char** arguments) {
@@ -89,6 +107,7 @@ tl::expected<DaemonOptions, int> parse_options(int argument_count, char** argume
   add_mesh_options(app, options.settings);
   app.add_flag("--solar", options.is_solar,
                "This controller has a solar panel, so neighbours prefer it as a relay");
+  add_installer_options(app, options);
   app.add_option("--log-level", options.log_level, "Lowest level written to standard error")
       ->check(CLI::IsMember({"debug", "info", "warning", "error", "off"}))
       ->capture_default_str();

@@ -6,6 +6,7 @@
 #include <tl/expected.hpp>
 
 #include "core/mesh_status.h"
+#include "core/platform/update_platform.h"
 
 namespace fieldmesh::daemon {
 
@@ -18,6 +19,9 @@ struct DaemonOptions {
   std::string medium_address;
   std::filesystem::path serial_device;
   MeshSettings settings;
+  /// Empty if the node installs no images.
+  std::filesystem::path installer_path;
+  UpdateName board = to_update_name("fieldmeshd");
   bool is_solar = false;
   std::optional<std::size_t> max_open_count;
   std::string log_level = "info";

@@ -5,6 +5,7 @@
 #include "daemon/command_methods.h"
 #include "daemon/cursor_range_file.h"
 #include "daemon/farm_records.h"
+#include "daemon/firmware_methods.h"
 #include "daemon/host_reporter.h"
 #include "daemon/restore_handler.h"
 #include "daemon/summary_methods.h"
@@ -77,6 +78,7 @@ class PumpRole final : public NodeRole {
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
     if (is_batched_method(method)) update_listed_pumps();
     if (method == "controllers") return list_controllers(request);
+    if (method == "firmware_progress") return get_firmware_progress(node_, request);
     if (method == "heard_devices") check_heard_devices();
     if (auto result = execute_summary_method(node_, method, request)) return result;
     if (method == "report_alarms") return host_reporter_.report_alarms(request);

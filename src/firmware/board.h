@@ -12,8 +12,28 @@ namespace fieldmesh::firmware {
 static_assert(alignof(Instant) == 4, "compile the board with -fpack-struct=4, as the core is");
 #endif
 
+/// What a board adds for updates over the air.
+class UpdateBoard {
+ public:
+  virtual UpdateName get_name() const = 0;
+  /// kProgramFlashPageCount pages, which start with the running code.
+  virtual Flash& get_program_flash() = 0;
+  /// kUpdateFlashPageCount pages.
+  virtual Flash& get_update_flash() = 0;
+  /// The image has confirmed itself, so the timer that the bootloader has started must not reset
+  /// it.
+  virtual void stop_trial_timer() = 0;
+  /// Starts the bootloader.
+  [[noreturn]] virtual void reset_processor() = 0;
+
+ protected:
+  ~UpdateBoard() = default;
+};
+
 class Board : public Observer {
  public:
+  /// Returns null on a board without an update flash or a bootloader.
+  virtual UpdateBoard* find_update_board() { return nullptr; }
   virtual Clock& get_clock() = 0;
   virtual Entropy& get_entropy() = 0;
   virtual Flash& get_flash() = 0;

@@ -45,6 +45,13 @@ struct LockoutAnswer {
   ScenarioTime time{};
 };
 
+/// A node has durably stored a whole verified image.
+struct StoredImage {
+  NodeIndex node = 0;
+  std::uint32_t serial = 0;
+  ScenarioTime time{};
+};
+
 struct Measurements {
   /// "sim" or "cluster".
   std::string backend;
@@ -62,6 +69,7 @@ struct Measurements {
   std::array<std::uint64_t, kAttackNames.size()> attack_attempts{};
   /// Empty if the back end does not ask the pumps.
   std::optional<std::vector<LockoutAnswer>> lockout_answers;
+  std::vector<StoredImage> stored_images;
   /// From the back end's own checks.
   std::vector<Violation> violations;
   /// Further top-level members of report.json, such as "secrecy" or "medium_lag_s".

@@ -10,6 +10,7 @@
 #include "harness/report/radio_report.h"
 #include "harness/report/rotation_report.h"
 #include "harness/report/summary.h"
+#include "harness/report/update_report.h"
 #include "host/file.h"
 #include "radio/profile_names.h"
 
@@ -86,6 +87,7 @@ Json build_report(const Evidence& evidence, const TrafficReport& traffic,
   report["violation_counts"] = violations.get_counts();
   report["exemptions"] = describe_exemptions(violations);
   report["rotations"] = describe_rotations(evidence, traffic, measurements);
+  report["updates"] = describe_updates(evidence, measurements);
   report["readings"] = traffic.describe_totals(TrafficKind::kReading);
   report["commands"] = traffic.describe_totals(TrafficKind::kCommand);
   report["recoveries"] = traffic.describe_recoveries();

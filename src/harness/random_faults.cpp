@@ -50,6 +50,7 @@ class FaultGenerator {
     if (field_.pump_count > 1 && sampler_.draw_boolean(0.5)) add_assignment();
     if (Sampler sampler = rotation_attack_sampler_.derive_sampler(); sampler.draw_boolean(0.3))
       add_interference(sampler);
+    if (update_sampler_.draw_boolean(0.2)) add_update(update_sampler_);
     return format_events();
   }
 
@@ -184,7 +185,9 @@ class FaultGenerator {
     }
     for (std::size_t index = to_underlying(Attack::kForgeReceipts); index < kAttackNames.size();
          ++index) {
-      if (routing_attack_sampler_.draw_boolean(attack_share / 2))
+      Sampler& sampler =
+          index == to_underlying(Attack::kForgeUpdate) ? update_sampler_ : routing_attack_sampler_;
+      if (sampler.draw_boolean(attack_share / 2))
         attacks.push_back(fmt::format("\"{}\"", kAttackNames[index]));
     }
     std::string keys = fmt::format("attacks = [{}]\n", fmt::join(attacks, ", "));
@@ -298,6 +301,12 @@ class FaultGenerator {
       add_event(sampler.draw_real(time_s, end_s_), {Action::kStopInterference});
   }
 
+  void add_update(Sampler& sampler) {
+    const std::string keys = fmt::format("size_kib = {}\n", sampler.draw_choice({1, 16, 64}));
+    add_event(sampler.draw_real(0, end_s_ * 0.8),
+              {.action = Action::kUpdate, .keys = keys, .via = list_pumps()});
+  }
+
   /// Follows the faults, because the deadlines assume that the order reaches both pumps. Backlogs
   /// and revoked thieves are still there.
   void add_assignment() {
@@ -384,7 +393,7 @@ class FaultGenerator {
       const Step step{{.action = event.action}};
       for (const NodeId id : event.nodes) conditions[id].apply_step(step);
       std::string keys = (event.nodes.empty() ? "" : format_ids("nodes", event.nodes)) + event.keys;
-      if (step.has_order()) {
+      if (step.has_via()) {
         const IdSet via = select_running(event.via, conditions);
         if (via.empty()) continue;
         keys += format_ids("via", via);
@@ -400,6 +409,7 @@ class FaultGenerator {
   /// faults.
   Sampler rotation_attack_sampler_ = sampler_.derive_sampler();
   Sampler routing_attack_sampler_ = rotation_attack_sampler_.derive_sampler();
+  Sampler update_sampler_ = routing_attack_sampler_.derive_sampler();
   const RandomField& field_;
   double end_s_;
   std::multimap<double, DraftEvent> events_;

@@ -17,6 +17,7 @@ enum class RandomStream : std::uint64_t {
   kAdversary,
   kPastRevocations,
   kNeighborNetwork,
+  kImage,
 };
 
 inline radio::Random create_random(std::uint64_t seed, RandomStream stream) {

@@ -4,6 +4,7 @@
 #include <set>
 #include <sstream>
 
+#include "core/update/update_slot.h"
 #include "harness/toml_reader.h"
 #include "harness/workload.h"
 #include "host/file.h"
@@ -259,6 +260,8 @@ std::vector<std::string_view> list_event_keys(Action action) {
       return {"at_s", "action", "nodes", "via", "pump_id"};
     case Action::kRotate:
       return {"at_s", "action", "via"};
+    case Action::kUpdate:
+      return {"at_s", "action", "size_kib", "via"};
     case Action::kHeal:
     case Action::kStopInterference:
       return {"at_s", "action"};
@@ -277,7 +280,7 @@ std::vector<std::string_view> list_event_keys(Action action) {
 
 ScenarioEvent read_event(const TomlValue& table, const Scenario& scenario) {
   table.check_keys({"at_s", "action", "nodes", "via", "to", "attacks", "move_to", "disk", "loss",
-                    "pump_id", "rect", "channels", "snr_db", "duty", "burst_ms"});
+                    "pump_id", "rect", "channels", "snr_db", "duty", "burst_ms", "size_kib"});
   const auto action = static_cast<Action>(table.get_member("action").read_choice(kActionNames));
   table.check_keys(list_event_keys(action));
 
@@ -288,11 +291,16 @@ ScenarioEvent read_event(const TomlValue& table, const Scenario& scenario) {
       to_seconds(scenario.get_start_time()), to_seconds(scenario.get_end_time())));
   const bool requires_nodes = action != Action::kRotate && action != Action::kHeal &&
                               action != Action::kSetLoss && action != Action::kInterfere &&
-                              action != Action::kStopInterference;
+                              action != Action::kStopInterference && action != Action::kUpdate;
   if (requires_nodes || table.find_member("nodes")) {
     event.nodes = read_selector(table.get_member("nodes"));
   }
-  if (event.has_order()) event.via = read_selector(table.get_member("via"));
+  if (event.has_via()) event.via = read_selector(table.get_member("via"));
+  if (action == Action::kUpdate) {
+    event.image_bytes =
+        1024 * table.get_member("size_kib")
+                   .read_integer(1, get_max_content_bytes(UpdateKind::kImage) / 1024);
+  }
   if (action == Action::kSetLoss) event.loss = table.get_member("loss").read_number(0, 1);
   if (action == Action::kInterfere) event.interference = read_interference(table);
   if (action == Action::kAssign || table.find_member("pump_id"))

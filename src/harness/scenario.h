@@ -36,12 +36,26 @@ enum class Action : std::uint8_t {
   kAssign,  // Moves controllers to another pump.
   kInterfere,
   kStopInterference,
+  kUpdate,  // Signs an image and hands it over.
 };
-inline constexpr std::array<std::string_view, 17> kActionNames{
-    "steal",     "revoke",           "rotate",    "partition", "heal",
-    "kill",      "snapshot",         "restart",   "pause",     "resume",
-    "set_loss",  "block_links",      "fill_disk", "free_disk", "assign",
-    "interfere", "stop_interference"};
+inline constexpr std::array<std::string_view, 18> kActionNames{"steal",
+                                                               "revoke",
+                                                               "rotate",
+                                                               "partition",
+                                                               "heal",
+                                                               "kill",
+                                                               "snapshot",
+                                                               "restart",
+                                                               "pause",
+                                                               "resume",
+                                                               "set_loss",
+                                                               "block_links",
+                                                               "fill_disk",
+                                                               "free_disk",
+                                                               "assign",
+                                                               "interfere",
+                                                               "stop_interference",
+                                                               "update"};
 
 enum class Attack : std::uint8_t {
   kReplay,
@@ -58,6 +72,7 @@ enum class Attack : std::uint8_t {
   kFalseWake,
   kForgeReceipts,
   kFrameNeighbors,
+  kForgeUpdate,
   // These send no frames.
   kBlackhole,
   kDropReadings,
@@ -66,11 +81,11 @@ enum class Attack : std::uint8_t {
   kDropRandomly,
 };
 constexpr bool is_dropping_attack(Attack attack) { return attack >= Attack::kBlackhole; }
-inline constexpr std::array<std::string_view, 19> kAttackNames{
-    "replay",        "impersonate",     "sinkhole",       "forge_ack",       "forge_epoch",
-    "request_key",   "handshake_flood", "replay_order",   "grind_key",       "stall_fetch",
-    "race_order",    "false_wake",      "forge_receipts", "frame_neighbors", "blackhole",
-    "drop_readings", "drop_commands",   "drop_receipts",  "drop_randomly"};
+inline constexpr std::array<std::string_view, 20> kAttackNames{
+    "replay",      "impersonate",     "sinkhole",       "forge_ack",       "forge_epoch",
+    "request_key", "handshake_flood", "replay_order",   "grind_key",       "stall_fetch",
+    "race_order",  "false_wake",      "forge_receipts", "frame_neighbors", "forge_update",
+    "blackhole",   "drop_readings",   "drop_commands",  "drop_receipts",   "drop_randomly"};
 
 /// kCorrupt keeps the stored state but overwrites some of its bytes at random.
 enum class DiskMode : std::uint8_t { kKeep, kSnapshot, kEmpty, kCorrupt };
@@ -109,10 +124,12 @@ struct ActionSettings {
   double loss = 0;                   // kSetLoss
   NodeId pump_id{};                  // kAssign, and a kRevoke that names a successor.
   radio::Interference interference;  // kInterfere
+  std::size_t image_bytes = 0;       // kUpdate
 
   bool has_order() const {
     return action == Action::kRevoke || action == Action::kRotate || action == Action::kAssign;
   }
+  bool has_via() const { return has_order() || action == Action::kUpdate; }
   bool ends_outage() const {
     return action == Action::kRestart || action == Action::kResume || action == Action::kHeal ||
            action == Action::kFreeDisk || action == Action::kStopInterference;

@@ -80,7 +80,7 @@ Result<> ScenarioRun::check_events() {
   for (const ScenarioEvent& event : scenario_.events) {
     const auto steps = resolver.resolve_event(event, [](NodeIndex) { return Duration{}; });
     if (!steps) return make_input_error("line {}: {}", event.line_number, steps.error().message);
-    if (event.has_order() && steps->back().via.empty()) {
+    if (event.has_via() && steps->back().via.empty()) {
       return make_input_error("line {}: via selects no running node", event.line_number);
     }
     if (!event.move_to) continue;

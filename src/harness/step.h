@@ -10,6 +10,9 @@
 
 namespace fieldmesh::harness {
 
+/// The board of every image that a scenario signs, and of every simulated node.
+inline constexpr UpdateName kScenarioBoard = to_update_name("scenario");
+
 /// Sender and receiver.
 using DirectedLink = std::pair<NodeIndex, NodeIndex>;
 
@@ -18,9 +21,10 @@ using DirectedLink = std::pair<NodeIndex, NodeIndex>;
 struct Step : ActionSettings {
   /// Ascending. A kSetLoss without a selector lists every node.
   std::vector<NodeIndex> nodes;
-  /// The running nodes that are handed `order`.
+  /// The running nodes that are handed `order` or `update`.
   std::vector<NodeIndex> via;
   SignedOrder order;
+  SignedUpdate update;
   /// If `order` has an assignment table: each node's pump under it, and what it adds to the epoch.
   std::vector<NodeIndex> pumps;
   std::uint32_t table_increment = 0;

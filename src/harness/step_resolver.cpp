@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "harness/random_streams.h"
+#include "harness/seeded_entropy.h"
 
 namespace fieldmesh::harness {
 namespace {
@@ -48,7 +49,12 @@ Result<std::deque<Step>> StepResolver::resolve_event(const ScenarioEvent& event,
     step.links.assign(blocked_links_.begin(), blocked_links_.end());
     blocked_links_.clear();
   }
-  if (step.has_order()) FIELDMESH_TRY(attach_order(step, event.via.value(), probe));
+  if (event.via) {
+    FIELDMESH_TRY_ASSIGN(step.via, select_nodes(*event.via, probe, /*is_via=*/true));
+    std::erase_if(step.via, [&](NodeIndex node) { return !conditions_[node].is_running(); });
+  }
+  if (step.has_order()) FIELDMESH_TRY(attach_order(step));
+  if (step.action == Action::kUpdate) attach_image(step);
   FIELDMESH_TRY(update_conditions(step));
   steps.push_back(std::move(step));
   return steps;
@@ -134,10 +140,15 @@ Step StepResolver::steal_revoked_nodes(const Step& revocation) {
   return steal;
 }
 
-Result<> StepResolver::attach_order(Step& step, const Selector& via,
-                                    const TransmitTimeProbe& probe) {
-  FIELDMESH_TRY_ASSIGN(step.via, select_nodes(via, probe, /*is_via=*/true));
-  std::erase_if(step.via, [&](NodeIndex node) { return !conditions_[node].is_running(); });
+void StepResolver::attach_image(Step& step) {
+  const UpdateManifest manifest{
+      .kind = UpdateKind::kImage, .serial = ++image_serial_, .board = kScenarioBoard};
+  ByteVector content(step.image_bytes);
+  SeededEntropy(create_random(manifest.serial, RandomStream::kImage)).fill_random(content);
+  step.update = authority_.sign_update(manifest, std::move(content));
+}
+
+Result<> StepResolver::attach_order(Step& step) {
   if (step.pump_id != kNoNode) return sign_assignments(step);
   FIELDMESH_TRY_ASSIGN(step.order, step.action == Action::kRotate
                                        ? authority_.sign_rotation()

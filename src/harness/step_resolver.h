@@ -30,13 +30,15 @@ class StepResolver {
   NodeList filter_nodes(const std::function<bool(NodeIndex)>& predicate) const;
 
   Step steal_revoked_nodes(const Step& revocation);
-  Result<> attach_order(Step& step, const Selector& via, const TransmitTimeProbe& probe);
+  Result<> attach_order(Step& step);
+  void attach_image(Step& step);
   Result<> sign_assignments(Step& step);
   void block_links(Step& step, const std::optional<NodeList>& receivers);
   Result<> update_conditions(const Step& step);
 
   const Field& field_;
   Authority authority_;
+  std::uint32_t image_serial_ = 0;
   std::vector<NodeCondition> conditions_;
   std::set<DirectedLink> blocked_links_;
   /// By pump. Later events select the same node, so that a kill can be followed by its restart.

@@ -177,6 +177,7 @@ std::vector<ControllerStatus> PumpTransport::list_controllers() const {
         .is_moved_away = is_moved_away(id),
         .is_on_standby = session.is_on_standby() && is_moved_away(id),
         .queued_command_count = session.get_queued_count()};
+    status.firmware = record->report.firmware;
     if (record->battery_percent <= 100) status.battery_percent = record->battery_percent;
     controllers.push_back(status);
   }

@@ -30,6 +30,7 @@ struct ControllerStatus {
   /// With `is_moved_away`: it reports to this pump as its standby.
   bool is_on_standby = false;
   std::size_t queued_command_count = 0;
+  FirmwareReport firmware;
 };
 
 /// Everything of a pump above the Network. It sends only from run_timers().

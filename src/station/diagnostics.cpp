@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "client/firmware_progress.h"
+
 namespace fieldmesh::station {
 namespace {
 
@@ -39,6 +41,7 @@ client::Json encode_device_report_json(const DeviceReport& report) {
                {"outbox_percent", report.outbox_percent},
                {"key_suspect",
                 report.key_suspect == kNoNode ? client::Json() : client::Json(report.key_suspect)},
+               {"firmware", client::encode_firmware_report(report.firmware)},
                {"restart_count", std::max(report.boot_count - 1, 0)},
                {"software_version", fmt::format("{}", fmt::join(report.software_version, "."))}});
   return json;

@@ -13,6 +13,9 @@ FIRMWARE_DIRECTORY = Path(
     os.environ.get("FIELDMESH_FIRMWARE_DIR", REPOSITORY_ROOT / "build/firmware/bin")
 ).resolve()
 DATA_BYTES = 512 * 1024
+PROGRAM_OFFSET = 1024 * 1024
+CODE_BYTES = 384 * 1024
+UPDATE_OFFSET = 2 * 1024 * 1024
 PSRAM_BYTES = 16 * 1024 * 1024
 
 
@@ -30,6 +33,7 @@ class EmulatedController:
         self.mesh = mesh
         self.directory = mesh.directory / f"board_{node_id}"
         self.directory.mkdir()
+        self.image_name = "mps2_controller"
         self.power = mesh.resources.enter_context(ExitStack())
         text = (mesh.network / f"identities/{node_id}.identity").read_text()
         identity = base64.b64decode(text.split(":")[1])[1:-4]
@@ -37,13 +41,25 @@ class EmulatedController:
             flash.write(b"\xff" * DATA_BYTES + bytes([len(identity)]) + identity)
             flash.truncate(PSRAM_BYTES)
 
+    def write_flash(self, offset: int, data: bytes) -> None:
+        with open(self.directory / "flash.bin", "r+b") as flash:
+            flash.seek(offset)
+            flash.write(data)
+
+    def program_image(self, manifest: bytes, code: bytes) -> None:
+        """As a factory does. From then on, the bootloader starts the board."""
+        self.image_name = "mps2_bootloader"
+        self.write_flash(PROGRAM_OFFSET, b"\xff" * (2 * 1024 * 1024))
+        self.write_flash(PROGRAM_OFFSET, code)
+        self.write_flash(PROGRAM_OFFSET + CODE_BYTES, manifest)
+
     def power_on(self) -> None:
         adapter = MediumAdapter(self.directory / "radio.tty", self.mesh.medium_address)
         self.power.callback(adapter.close)
         self.sensor = self.power.enter_context(closing(Terminal(self.directory / "sensor.tty")))
         with open(self.directory / "events.txt", "w") as events:
             self.process = self.mesh.start_process(
-                *get_emulator_command("mps2_controller"),
+                *get_emulator_command(self.image_name),
                 *("-object", "memory-backend-file,id=flash,mem-path=flash.bin,size=16M,share=on"),
                 *("-machine", "memory-backend=flash"),
                 cwd=self.directory,

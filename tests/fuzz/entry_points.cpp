@@ -10,10 +10,10 @@
 namespace fieldmesh::fuzz {
 namespace {
 
-constexpr std::array kTargets{&kNodeTarget,   &kWireTarget,     &kOrderTarget,
-                              &kFlashTarget,  &kMediumTarget,   &kSocketTarget,
-                              &kRosterTarget, &kScenarioTarget, &kCredentialTarget,
-                              &kMacTarget,    &kSummaryTarget,  &kAssignmentTarget};
+constexpr std::array kTargets{
+    &kNodeTarget,    &kWireTarget,       &kOrderTarget,    &kFlashTarget,      &kMediumTarget,
+    &kSocketTarget,  &kRosterTarget,     &kScenarioTarget, &kCredentialTarget, &kMacTarget,
+    &kSummaryTarget, &kAssignmentTarget, &kUpdateTarget};
 const FuzzTarget* selected_target = nullptr;
 
 void select_target(std::span<char*> arguments) {

@@ -26,7 +26,7 @@ add_library(firmware OBJECT ${core_sources} ${firmware_sources}
 # These run for every frame or revoked id. With -Os, the timers take 1.7 times as long as the model allows, and
 # -O2 for everything takes 60 KiB more; see journal/firmware-costs.md.
 set(hot_sources ${core_sources})
-list(FILTER hot_sources EXCLUDE REGEX "/core/(epoch|identity)/")
+list(FILTER hot_sources EXCLUDE REGEX "/core/(epoch|identity|update)/")
 list(APPEND hot_sources ${source_root}/core/epoch/revocation_log.cpp
      ${source_root}/core/epoch/stored_order.cpp)
 set_source_files_properties(${hot_sources} PROPERTIES COMPILE_OPTIONS -O2)
@@ -73,5 +73,17 @@ endfunction()
 
 add_mps2_image(mps2_controller ${mps2_root}/controller_board.cpp)
 target_link_options(mps2_controller.elf PRIVATE ${omit_base_point_table})
+add_mps2_image(mps2_bootloader ${mps2_root}/bootloader_board.cpp)
+
+# add_mps2_application(NAME sources...) builds NAME.bin, an image that the bootloader starts.
+function(add_mps2_application name)
+  add_mps2_image(${name} ${ARGN})
+  target_link_options(${name}.elf BEFORE PRIVATE LINKER:--defsym=code_origin=0x21100000
+                      ${omit_base_point_table})
+  add_custom_command(TARGET ${name}.elf POST_BUILD COMMAND ${CMAKE_OBJCOPY} -O binary
+                     $<TARGET_FILE:${name}.elf> $<TARGET_FILE_DIR:${name}.elf>/${name}.bin)
+endfunction()
+
+add_mps2_application(mps2_application ${mps2_root}/controller_board.cpp)
 
 include(${repository_root}tests/firmware/images.cmake)

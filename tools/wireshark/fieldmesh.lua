@@ -211,7 +211,27 @@ local function read_sealed_body(reader)
 end
 
 -- The radio's own frames have no header.
+local function read_update_advert(reader)
+  reader:read_field("update.message_type", 1)
+  reader:read_field("update.flags", 1)
+  for _, kind in ipairs({ "Activation", "Image" }) do
+    local position = reader:read_subtree(kind, 10)
+    position:read_field("update.serial", 4)
+    position:read_field("update.hash", 4)
+    position:read_field("update.chunk_count", 2)
+  end
+end
+
+local function read_update_greeting(reader)
+  read_certificate(reader:read_subtree("Certificate", CERTIFICATE_BYTES))
+  reader:read_field("nonce", 16)
+end
+
 local FRAME_TYPES = {
+  [0x01] = { name = "update_advert", header = "broadcast", read_body = read_update_advert },
+  [0x10] = { name = "update_hello", header = "unicast", read_body = read_update_greeting },
+  [0x11] = { name = "update_reply", header = "unicast", read_body = read_update_greeting },
+  [0x12] = { name = "update_sealed", header = "unicast", read_body = read_sealed_body },
   [0xE0] = { name = "link_ack", read_body = read_answer },
   [0xE1] = { name = "link_ack_sampled", read_body = read_phase_ack },
   [0xE2] = { name = "link_busy", read_body = read_answer },
@@ -228,6 +248,7 @@ local FRAME_TYPES = {
   [0xF1] = { name = "order_request", header = "unicast", read_body = read_sealed_body },
   [0xF3] = { name = "order_chunk", header = "unicast", read_body = read_sealed_body },
   [0xF5] = { name = "confirmation", header = "unicast", read_body = read_sealed_body },
+  [0xF7] = { name = "update", header = "unicast", read_body = read_sealed_body },
   [0xF8] = { name = "packet", header = "unicast", read_body = read_sealed_body },
   [0xF9] = { name = "receipts", header = "unicast", read_body = read_sealed_body },
   [0xFA] = { name = "route_update", header = "unicast", read_body = read_sealed_body },
@@ -275,6 +296,11 @@ define_field("uint32", "epoch", "Epoch")
 define_field("bytes", "commitment", "Key commitment")
 define_field("uint16", "token.index", "Token index")
 define_field("bytes", "token.value", "Token")
+define_field("uint8", "update.message_type", "Message type")
+define_field("uint8", "update.flags", "Flags", base.HEX)
+define_field("uint32", "update.serial", "Serial")
+define_field("bytes", "update.hash", "Start of the first hash")
+define_field("uint16", "update.chunk_count", "Stored chunks")
 define_field("bytes", "wake.padding", "Padding")
 define_field("bytes", "order.id", "Order id")
 define_field("uint8", "order.chunk_index", "Chunk index")

@@ -125,6 +125,11 @@ export function fetchLockout() {
   return fetchJson("lockout", {}, LOCKOUT_TIMEOUT_MS);
 }
 
+/** @returns {Promise<import("./types").FirmwareProgress>} */
+export function fetchFirmware() {
+  return fetchJson("firmware");
+}
+
 /**
  * @param {AbortSignal} signal
  * @returns {Promise<import("./types").ControllerTable>}

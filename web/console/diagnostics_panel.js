@@ -3,6 +3,7 @@
 import { getElement } from "../shared/elements.js";
 import { pingController } from "./api.js";
 import { addClickListener, renderItems, setText, setTextById } from "./dom.js";
+import { formatImageState } from "./firmware_panel.js";
 import { formatAge, formatCount, formatError, formatName } from "./format.js";
 
 export class DiagnosticsPanel {
@@ -50,6 +51,7 @@ export class DiagnosticsPanel {
       "To refill": refill_count > 0 ? formatCount(refill_count, "message") : "",
       "Restarts": String(report.restart_count),
       "Software": report.software_version,
+      "Update": report.firmware ? formatImageState(report.firmware.state) : "",
     };
   }
 

@@ -11,6 +11,7 @@ import { DetailPanel } from "./detail_panel.js";
 import { DiagnosticsPanel } from "./diagnostics_panel.js";
 import { renderItems, setText, setTextById } from "./dom.js";
 import { connectFarmSearch } from "./farm_search.js";
+import { FirmwarePanel } from "./firmware_panel.js";
 import { formatCount, formatError, formatTime } from "./format.js";
 import { LockoutPanel } from "./lockout_panel.js";
 import { initializeOrderDialog } from "./order_dialog.js";
@@ -113,6 +114,7 @@ async function pollStation() {
 initializeToken();
 connectFarmSearch(list.search, getElement("other-sites", HTMLElement),
   () => getElement("rows", HTMLElement).childElementCount === 0);
+new FirmwarePanel(selectController);
 initializeOrderDialog(pollStation);
 initializeRecoveryDialog();
 // Browsers throttle the timers of a hidden tab.

@@ -22,6 +22,7 @@ export interface Diagnostics {
   refill_count: number;
   restart_count: number;
   software_version: string;
+  firmware: { serial: number; state: string; stored_percent: number } | null;
   reported_us: number;
 }
 
@@ -58,6 +59,19 @@ export interface UnconfirmedDevice extends Device {
   out_of_service: boolean;
   last_seen_us: number | null;
   pump?: number;
+}
+
+export interface FirmwareStraggler extends Device {
+  state: string;
+  stored_percent: number | null;
+}
+
+export interface FirmwareProgress {
+  image: { version: string; size_bytes: number } | null;
+  controller_count: number;
+  counts: Record<string, number>;
+  straggler_count: number;
+  stragglers: FirmwareStraggler[];
 }
 
 export interface Lockout {

@@ -16,7 +16,8 @@ constexpr int kDownwardStrobePeriods = 2;
 
 TrafficClass classify_frame(const Neighbor& neighbor, FrameType type) {
   using enum FrameType;
-  if (type == kPacket || type == kReceipts || type == kConfirmation) return TrafficClass::kData;
+  if (type == kPacket || type == kReceipts || type == kConfirmation || type == kUpdate)
+    return TrafficClass::kData;
   // One end of the link may be waiting for an order or a key.
   const bool is_order = type >= kOrderRequest && type < kConfirmation;
   return is_order || neighbor.state == LinkState::kMismatched ? TrafficClass::kKey
@@ -88,6 +89,14 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const FrameBuffer& fram
   Burst frames;
   frames.push_back(frame);
   send_unicast(neighbor, frames);
+}
+
+void Transmitter::send_without_session(NodeId destination, const Burst& frames) {
+  TransmitRequest request{.destination = destination, .frames = frames, .has_short_gaps = true};
+  request.strobe_duration = environment_.get_sample_interval();
+  channels_.draw_data_channels(request);
+  extend_strobe(request);
+  start_transmit(request);
 }
 
 void Transmitter::send_broadcast(const FrameBuffer& frame, BroadcastMode mode) {

@@ -40,6 +40,8 @@ class Transmitter {
   void send_handshake(const Neighbor& neighbor, const Burst& frames,
                       std::optional<Instant> sampled_at,
                       StrobeLength length = StrobeLength::kShort);
+  /// Strobes for a node whose phase is unknown, and which may have another protocol version.
+  void send_without_session(NodeId destination, const Burst& frames);
   void send_broadcast(const Burst& frames, BroadcastMode mode);
   void send_broadcast(const FrameBuffer& frame, BroadcastMode mode);
   /// Repeats `frame`, a kWake, until every neighbour has sampled.

@@ -5,6 +5,7 @@
 #include "core/platform/crypto.h"
 #include "core/platform/flash.h"
 #include "core/platform/radio.h"
+#include "core/platform/update_platform.h"
 
 namespace fieldmesh {
 
@@ -40,6 +41,7 @@ struct Platform {
   Crypto& crypto;
   Flash& flash;
   Radio& radio;
+  UpdatePlatform update{};
 };
 
 }  // namespace fieldmesh

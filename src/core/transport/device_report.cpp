@@ -15,8 +15,8 @@ LinkReport read_link_report(Reader& reader) {
 
 }  // namespace
 
-ByteBuffer<28> encode_device_report(const DeviceReport& report) {
-  ByteBuffer<28> bytes;
+ByteBuffer<kDeviceReportBytes> encode_device_report(const DeviceReport& report) {
+  ByteBuffer<kDeviceReportBytes> bytes;
   Writer(bytes)
       .write_u32(report.boot_id)
       .write_u16(report.boot_count)
@@ -26,7 +26,10 @@ ByteBuffer<28> encode_device_report(const DeviceReport& report) {
       .write_u16(report.queued_count)
       .write_u8(report.outbox_percent)
       .write_node_id(report.provisioned_pump_id)
-      .write_node_id(report.key_suspect);
+      .write_node_id(report.key_suspect)
+      .write_u32(report.firmware.serial)
+      .write_u8(to_underlying(report.firmware.state))
+      .write_u8(report.firmware.stored_percent);
   return bytes;
 }
 
@@ -39,11 +42,12 @@ DeviceReport read_device_report(Reader& reader) {
           .queued_count = reader.read_u16(),
           .outbox_percent = reader.read_u8(),
           .provisioned_pump_id = reader.read_node_id(),
-          .key_suspect = reader.read_node_id()};
+          .key_suspect = reader.read_node_id(),
+          .firmware = {reader.read_u32(), ImageState{reader.read_u8()}, reader.read_u8()}};
 }
 
 Payload encode_ping_reply(const PingReply& reply) {
-  static_assert(4 + 28 + 6 * LinkReports::capacity() <= kMaxPayloadBytes);
+  static_assert(4 + kDeviceReportBytes + 6 * LinkReports::capacity() <= kMaxPayloadBytes);
   Payload bytes;
   Writer writer(bytes);
   writer.write_u32(reply.echo).write_bytes(encode_device_report(reply.report));

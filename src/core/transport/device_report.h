@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/firmware_report.h"
 #include "core/link_report.h"
 #include "core/message.h"
 #include "core/wire/codec.h"
@@ -25,9 +26,11 @@ struct DeviceReport {
   NodeId provisioned_pump_id{};
   /// See Network::get_key_suspect().
   NodeId key_suspect{};
+  FirmwareReport firmware;
 };
 
-ByteBuffer<28> encode_device_report(const DeviceReport& report);
+inline constexpr std::size_t kDeviceReportBytes = 34;
+ByteBuffer<kDeviceReportBytes> encode_device_report(const DeviceReport& report);
 DeviceReport read_device_report(Reader& reader);
 
 /// The payload of SegmentType::kPingReply.

@@ -27,6 +27,7 @@ DeviceReport DeviceReporter::build_report() const {
   report.boot_count = store_.get_boot_count();
   report.uplink = context_.network.get_uplink(context_.pump_id);
   report.key_suspect = context_.network.get_key_suspect();
+  report.firmware = context_.network.get_firmware_report();
   report.first_queued = range.first_queued;
   report.queued_count = static_cast<std::uint16_t>(range.end - range.first_queued);
   report.outbox_percent = store_.get_outbox_percent();
@@ -36,7 +37,7 @@ DeviceReport DeviceReporter::build_report() const {
 DeviceReport DeviceReporter::take_report() {
   if (retry_interval_) {
     retry_interval_ = std::min(2 * *retry_interval_, kMaxReportInterval);
-  } else if (has_battery_changed_ || has_suspect_changed()) {
+  } else if (has_urgent_change()) {
     retry_interval_ = kMinReportInterval;
   }
   is_report_due_ = has_battery_changed_ = false;
@@ -46,8 +47,18 @@ DeviceReport DeviceReporter::take_report() {
   return report_;
 }
 
+bool DeviceReporter::has_urgent_change() const {
+  const FirmwareReport firmware = context_.network.get_firmware_report();
+  // A pump's controllers all enter these two states within seconds, and leave them by themselves.
+  const bool is_transient =
+      firmware.state == ImageState::kFetching || firmware.state == ImageState::kActivating;
+  return has_battery_changed_ || context_.network.get_key_suspect() != report_.key_suspect ||
+         (firmware != report_.firmware && !is_transient);
+}
+
 bool DeviceReporter::is_report_outdated() const {
-  return is_unconfirmed() || has_battery_changed_ || has_suspect_changed() ||
+  return is_unconfirmed() || has_urgent_change() ||
+         context_.network.get_firmware_report() != report_.firmware ||
          context_.clock.get_time() - reported_at_ > kReportRefreshInterval ||
          context_.network.get_uplink(context_.pump_id).neighbor != report_.uplink.neighbor ||
          std::abs(store_.get_outbox_percent() - report_.outbox_percent) >=
@@ -61,8 +72,7 @@ void DeviceReporter::confirm_report() {
 void DeviceReporter::run_timers() {
   const Instant now = context_.clock.get_time();
   if (is_report_due_) return;
-  if ((has_battery_changed_ || has_suspect_changed()) &&
-      immediate_reports_.try_consume_token(now)) {
+  if (has_urgent_change() && immediate_reports_.try_consume_token(now)) {
     is_report_due_ = true;
   } else if (now >= next_check_at_) {
     // Reports that waited for a route would all be sent when an outage ends.

@@ -16,8 +16,8 @@ class DeviceReporter {
   DeviceReport build_report() const;
   /// Returns the report for the caller to send.
   DeviceReport take_report();
-  /// True from the report of a new battery level or key suspect until confirm_report(). Alarms
-  /// depend on those, so they are repeated.
+  /// True from the report of a new battery level, key suspect or image state until
+  /// confirm_report(). Alarms and operators depend on those, so they are repeated.
   bool is_unconfirmed() const { return retry_interval_.has_value(); }
   /// The pump has stored the last report.
   void confirm_report();
@@ -30,9 +30,8 @@ class DeviceReporter {
   void run_timers();
 
  private:
-  bool has_suspect_changed() const {
-    return context_.network.get_key_suspect() != report_.key_suspect;
-  }
+  /// True for a change that an alarm or an operator waits for.
+  bool has_urgent_change() const;
   void schedule_check();
 
   const TransportContext& context_;

@@ -6,6 +6,16 @@ namespace fieldmesh {
 
 std::string_view get_frame_type_name(FrameType type) {
   switch (type) {
+    case FrameType::kUpdateAdvert:
+      return "update_advert";
+    case FrameType::kUpdateHello:
+      return "update_hello";
+    case FrameType::kUpdateReply:
+      return "update_reply";
+    case FrameType::kUpdateSealed:
+      return "update_sealed";
+    case FrameType::kUpdate:
+      return "update";
     case FrameType::kLinkAck:
     case FrameType::kPhaseAck:
       return "link_ack";
@@ -52,7 +62,8 @@ std::string_view get_frame_type_name(FrameType type) {
 std::optional<Frame> parse_frame(ByteView bytes) {
   Reader reader(bytes);
   FrameHeader header{.type = FrameType{reader.read_u8()}, .source = reader.read_node_id()};
-  if (is_handshake(header.type) || uses_control_key(header.type) || uses_traffic_key(header.type)) {
+  if (is_handshake(header.type) || uses_control_key(header.type) || uses_traffic_key(header.type) ||
+      (is_frozen(header.type) && !is_broadcast(header.type))) {
     header.destination = reader.read_node_id();
   } else if (!is_broadcast(header.type)) {
     return std::nullopt;

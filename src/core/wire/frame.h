@@ -12,6 +12,11 @@ namespace fieldmesh {
 
 /// The first byte of a frame: the wire version (7) in the top 3 bits, then the type.
 enum class FrameType : std::uint8_t {
+  // Frozen: every wire version has these types and their header; see update/frozen_link.h.
+  kUpdateAdvert = 0x01,  // Broadcast.
+  kUpdateHello = 0x10,
+  kUpdateReply = 0x11,
+  kUpdateSealed = 0x12,
   // Built and consumed by the radio; see platform/radio.h.
   kLinkAck = 0xE0,
   kPhaseAck = 0xE1,
@@ -32,6 +37,7 @@ enum class FrameType : std::uint8_t {
   kOrderRequest = 0xF1,
   kOrderChunk = 0xF3,
   kConfirmation = 0xF5,
+  kUpdate = 0xF7,
   // Encrypted under the pairwise key mixed with the epoch key.
   kPacket = 0xF8,
   kReceipts = 0xF9,
@@ -43,13 +49,19 @@ enum class FrameType : std::uint8_t {
 std::string_view get_frame_type_name(FrameType type);
 
 constexpr bool is_broadcast(FrameType type) {
-  return type >= FrameType::kBeacon && type <= FrameType::kWake;
+  return (type >= FrameType::kBeacon && type <= FrameType::kWake) ||
+         type == FrameType::kUpdateAdvert;
+}
+constexpr bool is_frozen(FrameType type) {
+  return type == FrameType::kUpdateAdvert ||
+         (type >= FrameType::kUpdateHello && type <= FrameType::kUpdateSealed);
 }
 constexpr bool is_handshake(FrameType type) {
   return type >= FrameType::kHello && type <= FrameType::kHelloConfirm;
 }
 constexpr bool uses_control_key(FrameType type) {
-  return type >= FrameType::kStatus && type <= FrameType::kConfirmation;
+  return (type >= FrameType::kStatus && type <= FrameType::kConfirmation) ||
+         type == FrameType::kUpdate;
 }
 constexpr bool uses_traffic_key(FrameType type) {
   return type >= FrameType::kPacket && type <= FrameType::kRouteRequest;

@@ -2,6 +2,7 @@
 
 #include "firmware/controller.h"
 #include "firmware/mps2/devices.h"
+#include "firmware/mps2/memory_map.h"
 #include "firmware/mps2/startup.h"
 #include "firmware/serial_radio.h"
 #include "firmware/static_instance.h"
@@ -9,25 +10,12 @@
 namespace fieldmesh::mps2 {
 namespace {
 
-/// The start of the PSRAM: the data, then the identity's size in one byte, then the identity.
-constexpr std::uintptr_t kFlashAddress = 0x21000000;
-constexpr std::size_t kDataBytes = kFlashPageCount * kFlashPageBytes;
-
-MutableByteView get_flash_memory() {
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  return {reinterpret_cast<std::uint8_t*>(kFlashAddress), kDataBytes + kFlashPageBytes};
-}
-
-std::optional<Identity> load_identity() {
-  Reader reader(get_flash_memory().subspan(kDataBytes));
-  return decode_identity(reader.read_view(reader.read_u8()));
-}
-
 /// Takes each datagram of the sensor port as a reading, and prints its events.
-class EmulatedBoard final : public firmware::Board {
+class EmulatedBoard final : public firmware::Board, private firmware::UpdateBoard {
  public:
   firmware::SerialPort& get_radio_port() { return radio_port_; }
 
+  firmware::UpdateBoard* find_update_board() override { return this; }
   Clock& get_clock() override { return clock_; }
   Entropy& get_entropy() override { return entropy_; }
   Flash& get_flash() override { return flash_; }
@@ -70,11 +58,23 @@ class EmulatedBoard final : public firmware::Board {
   void on_frame_accepted(NodeId neighbor, Epoch /*epoch*/) override {
     print_line("frame_accepted", to_underlying(neighbor));
   }
+  void on_image_stored(std::uint32_t serial) override { print_line("image_stored", serial); }
 
  private:
+  UpdateName get_name() const override { return kBoardName; }
+  Flash& get_program_flash() override { return program_flash_; }
+  Flash& get_update_flash() override { return update_flash_; }
+  void stop_trial_timer() override {
+    stop_watchdog();
+    print_line("image_confirmed");
+  }
+  [[noreturn]] void reset_processor() override { request_reset(); }
+
   TimerClock clock_;
   HostEntropy entropy_;
-  MappedFlash flash_{get_flash_memory().first(kDataBytes), clock_};
+  MappedFlash flash_{kDataMemory.get_bytes(), clock_};
+  MappedFlash program_flash_{kProgramMemory.get_bytes(), clock_};
+  MappedFlash update_flash_{kUpdateMemory.get_bytes(), clock_};
   HostSerialPort radio_port_{"radio.tty"};
   HostSerialPort sensor_port_{"sensor.tty"};
   firmware::SerialLink sensor_link_{sensor_port_};
@@ -84,8 +84,8 @@ class EmulatedBoard final : public firmware::Board {
 
 int run_program() {
   const std::optional<Identity> identity = load_identity();
-  if (!identity || identity->is_pump()) {
-    print_line("error: the flash has no controller identity at offset", kDataBytes);
+  if (!identity) {
+    print_line("error: the flash has no controller identity");
     return 1;
   }
   const NodeId node_id = identity->get_id();

@@ -46,7 +46,7 @@ EraseProgress MappedFlash::step_erase(std::size_t page_index) {
   for (std::size_t offset = step_count; offset < kFlashPageBytes; offset += kEraseStepCount) {
     memory_[page_index * kFlashPageBytes + offset] = 0xFF;
   }
-  wait_for(kEraseStepTime);
+  sleep_for(kEraseStepTime);
   if (++step_count < kEraseStepCount) return EraseProgress::kInProgress;
   step_count = 0;
   return EraseProgress::kComplete;

@@ -50,7 +50,7 @@ class MappedFlash final : public Flash {
 
   MutableByteView memory_;
   Clock& clock_;
-  std::array<std::uint8_t, kFlashPageCount> erase_step_counts_{};
+  std::array<std::uint8_t, kUpdateFlashPageCount> erase_step_counts_{};
 };
 
 }  // namespace fieldmesh::mps2

@@ -1,6 +1,7 @@
-/* The memory of an nRF52840, at addresses that are also valid on the MPS2 board. */
+/* The memory of an nRF52840, at addresses that are also valid on the MPS2 board. An image for
+   the bootloader defines code_origin. */
 MEMORY {
-  CODE (rx) : ORIGIN = 0, LENGTH = 1M
+  CODE (rx) : ORIGIN = DEFINED(code_origin) ? code_origin : 0, LENGTH = 1M
   RAM (rw) : ORIGIN = 0x20000000, LENGTH = 256K
 }
 

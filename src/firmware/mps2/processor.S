@@ -5,12 +5,13 @@
 // Interrupts stay masked, so the table ends after the processor's own exceptions.
         .section .vectors, "a"
         .word stack_end, handle_reset
-        .rept 14
+        .word request_reset     // The watchdog raises the NMI.
+        .rept 13
         .word handle_fault
         .endr
 
         .text
-        .global handle_reset, call_host, wait_for_interrupt
+        .global handle_reset, call_host, wait_for_interrupt, request_reset, start_image
 
         .thumb_func
 handle_reset:
@@ -21,6 +22,24 @@ handle_reset:
         dsb
         isb
         b start_program
+
+        .thumb_func
+request_reset:
+        dsb
+        ldr r0, =0xE000ED0C     // AIRCR: the key and SYSRESETREQ.
+        ldr r1, =0x05FA0004
+        str r1, [r0]
+        b .
+
+// r0 is the image's vector table. The bootloader's stays active, so no image can disable a revert
+// with a wrong one.
+        .thumb_func
+start_image:
+        ldm r0, {r1, r2}
+        mov sp, r1
+        dsb
+        isb
+        bx r2
 
 // r0 is the semihosting operation and the result, and r1 the argument.
         .thumb_func

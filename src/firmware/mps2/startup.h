@@ -3,6 +3,8 @@
 
 namespace fieldmesh::mps2 {
 
+extern "C" [[noreturn]] void request_reset();
+
 /// Each image defines it. It runs after the static constructors, and returns QEMU's exit status.
 int run_program();
 

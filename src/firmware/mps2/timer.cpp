@@ -1,5 +1,7 @@
 #include "firmware/mps2/timer.h"
 
+#include <algorithm>
+
 namespace fieldmesh::mps2 {
 
 extern "C" void wait_for_interrupt();
@@ -18,6 +20,8 @@ constexpr std::uint32_t kTimerInterruptEnable = 8;
 
 constexpr std::uintptr_t kClockTimerAddress = 0x40000000;
 constexpr std::uintptr_t kSleepTimerAddress = 0x40001000;
+constexpr std::uintptr_t kWatchdogLoadAddress = 0x40008000;
+constexpr std::uintptr_t kWatchdogControlAddress = 0x40008008;
 constexpr std::uintptr_t kInterruptEnableAddress = 0xE000E100;
 constexpr std::uintptr_t kInterruptClearPendingAddress = 0xE000E280;
 constexpr std::uint32_t kSleepTimerInterruptMask = 1U << 9U;
@@ -32,6 +36,7 @@ volatile Registers& get_registers(std::uintptr_t address) {
 void start_timer() {
   auto& timer = get_registers<TimerRegisters>(kClockTimerAddress);
   timer.reload_value = UINT32_MAX;
+  timer.value = UINT32_MAX;  // The bootloader has used the timer.
   timer.control = kTimerEnable;
   get_registers<std::uint32_t>(kInterruptEnableAddress) = kSleepTimerInterruptMask;
 }
@@ -47,6 +52,14 @@ void sleep_for(Duration duration) {
   timer.interrupt_clear = 1;
   get_registers<std::uint32_t>(kInterruptClearPendingAddress) = kSleepTimerInterruptMask;
 }
+
+void start_watchdog(Duration timeout) {
+  get_registers<std::uint32_t>(kWatchdogLoadAddress) =
+      static_cast<std::uint32_t>(std::min<std::int64_t>(Ticks{timeout}.count(), UINT32_MAX));
+  get_registers<std::uint32_t>(kWatchdogControlAddress) = 1;
+}
+
+void stop_watchdog() { get_registers<std::uint32_t>(kWatchdogControlAddress) = 0; }
 
 Instant TimerClock::get_time() {
   elapsed_ += Ticks{read_tick_count() - static_cast<std::uint32_t>(elapsed_.count())};

@@ -14,6 +14,9 @@ void start_timer();
 std::uint32_t read_tick_count();
 /// Halts the processor for `duration`, which is in (0 s, 171 s).
 void sleep_for(Duration duration);
+/// Resets the processor after `timeout`, or after the counter's limit of 171 s.
+void start_watchdog(Duration timeout);
+void stop_watchdog();
 
 /// Must be read at least once between two wraps of read_tick_count().
 class TimerClock final : public Clock {

@@ -53,6 +53,11 @@ void AttackContext::observe_frame(const Frame& frame) {
     if (const auto reply = parse_route_check_reply(captured_packet.value_or(Packet{}).body))
       pump_certificates.emplace(reply->certificate.id, reply->certificate);
   }
+  if (frame.header.type == FrameType::kUpdate) {
+    const auto message = parse_update_message(opened->payload);
+    if (const auto* status = message ? std::get_if<UpdateStatus>(&*message) : nullptr)
+      captured_progress = status->progress;
+  }
   if (frame.header.type == FrameType::kReceipts) {
     captured_receipts = parse_receipt_batch(opened->payload);
   }

@@ -3,6 +3,7 @@
 
 #include "core/routing/beacon.h"
 #include "core/routing/packet.h"
+#include "core/update/update_messages.h"
 #include "harness/adversary/knowledge.h"
 #include "harness/field.h"
 #include "harness/seeded_entropy.h"
@@ -84,6 +85,8 @@ class AttackContext {
   NodeId captured_packet_sender{};
   /// From the replies to route checks.
   std::map<NodeId, Certificate> pump_certificates;
+  /// From the last status of an update that the thief has received.
+  UpdateProgress captured_progress;
   /// The boot id and counter that the thief's neighbours expect of its beacons.
   Beacon own_beacon;
   /// The thief's time at the start of the current attack.

@@ -166,6 +166,8 @@ std::vector<Tactic> list_tactics(Attack attack) {
       return list_fetch_stalling_tactics();
     case Attack::kRaceOrder:
       return list_order_race_tactics();
+    case Attack::kForgeUpdate:
+      return list_update_tactics();
     case Attack::kFalseWake:
       return {build_false_wake};
     case Attack::kForgeReceipts:

@@ -49,6 +49,10 @@ std::vector<Tactic> list_fetch_stalling_tactics();
 std::vector<Tactic> list_receipt_forgery_tactics();
 std::vector<Tactic> list_framing_tactics();
 
+// ---- update_attacks.cpp ----
+
+std::vector<Tactic> list_update_tactics();
+
 // ---- wake_attacks.cpp ----
 
 /// Uses up the wake token of the newest signed order.

@@ -49,6 +49,8 @@ class ClusterRun final : private TimelineHandler {
 
     // A status reply follows everything that the node wrote earlier, so this drains the sockets.
     FIELDMESH_TRY_ASSIGN(const StatusMap statuses, nodes_.fetch_statuses());
+    FIELDMESH_TRY(nodes_.poll_stored_images(list_all_nodes(run_)));
+    measurements_.stored_images = nodes_.get_stored_images();
     recorder_.close_open_requests();
     FIELDMESH_TRY(medium_.finish_measurements(clock_.get_time(), measurements_));
     measurements_.extra["processes"] = resources_.create_report();

@@ -1,5 +1,6 @@
 #include "harness/cluster/node_group.h"
 
+#include "client/firmware_request.h"
 #include "daemon/data_directory.h"
 
 namespace fieldmesh::cluster {
@@ -73,6 +74,8 @@ Result<> NodeGroup::execute_step(const harness::Step& step) {
     case Action::kRotate:
     case Action::kAssign:
       return submit_order(step);
+    case Action::kUpdate:
+      return submit_update(step);
     case Action::kKill:
       return kill_nodes(nodes, step.time);
     case Action::kSnapshot:
@@ -176,6 +179,7 @@ Result<> NodeGroup::start_node(NodeIndex node) {
 }
 
 Result<> NodeGroup::kill_nodes(std::span<const NodeIndex> nodes, ScenarioTime time) {
+  FIELDMESH_TRY(poll_stored_images(nodes));
   std::vector<NodeId> ids;
   for (const NodeIndex node : nodes) {
     Member& member = members_.at(node);
@@ -220,17 +224,54 @@ Result<> NodeGroup::convert_to_attacker(NodeIndex node, ScenarioTime time) {
   return {};
 }
 
-// Waits for the replies, because the next step may kill a node that was handed the order.
+// The next step may kill a node that was handed something.
+Result<> NodeGroup::await_submissions(std::span<const NodeIndex> nodes) {
+  const std::vector<NodeIndex> selected = select_members(nodes);
+  const auto is_submitting = [this](NodeIndex node) {
+    const Member& member = members_.at(node);
+    return member.state == State::kRunning && member.session->is_submitting();
+  };
+  FIELDMESH_TRY(loop_.wait_until([&] { return std::ranges::none_of(selected, is_submitting); },
+                                 kReplyTimeout));
+  return {};
+}
+
 Result<> NodeGroup::submit_order(const harness::Step& step) {
-  std::vector<const NodeSession*> sessions;
   for (const NodeIndex node : select_members(step.via)) {
     const Member& member = members_.at(node);
     if (member.state != State::kStopped) member.session->submit_order(step.order);
-    if (member.state == State::kRunning) sessions.push_back(member.session.get());
   }
-  FIELDMESH_TRY(loop_.wait_until(
-      [&] { return std::ranges::none_of(sessions, &NodeSession::is_submitting); }, kReplyTimeout));
-  return {};
+  return await_submissions(step.via);
+}
+
+Result<> NodeGroup::submit_update(const harness::Step& step) {
+  FIELDMESH_TRY(poll_stored_images(settings_.nodes));
+  has_update_ = true;
+  for (const NodeIndex node : select_members(step.via)) {
+    const Member& member = members_.at(node);
+    if (member.state == State::kStopped) continue;
+    for (const client::Json& request : client::build_stage_requests(step.update))
+      member.session->send_request(request, [](const auto& /*reply*/) {});
+  }
+  return await_submissions(step.via);
+}
+
+Result<> NodeGroup::poll_stored_images(std::span<const NodeIndex> nodes) {
+  if (!has_update_) return {};
+  for (const NodeIndex node : select_members(nodes)) {
+    const Member& member = members_.at(node);
+    if (member.state != State::kRunning || member.is_attacker) continue;
+    const auto record_image = [this, node](const client::Reply<client::Json>& status) {
+      if (!status || status->at("stored_time_us").is_null() || status->at("image").is_null() ||
+          status->at("state") == "fetching")
+        return;
+      const Timestamp time{Duration{status->at("stored_time_us").get<std::int64_t>()}};
+      stored_images_.push_back({node, status->at("image").at("serial").get<std::uint32_t>(),
+                                settings_.clock.to_scenario_time(time)});
+    };
+    member.session->send_request({{"method", "firmware_status"}}, record_image);
+  }
+  return await_submissions(nodes);
 }
 
 }  // namespace fieldmesh::cluster

@@ -5,6 +5,7 @@
 #include "harness/cluster/event_loop.h"
 #include "harness/cluster/node_session.h"
 #include "harness/cluster/thief_host.h"
+#include "harness/measurements.h"
 #include "harness/scenario_run.h"
 #include "harness/violation.h"
 
@@ -43,6 +44,10 @@ class NodeGroup {
   // These ignore nodes of other hosts.
   [[nodiscard]] Result<> start_nodes(std::span<const NodeIndex> nodes);
   [[nodiscard]] Result<> execute_step(const harness::Step& step);
+  /// Asks the running ones of `nodes` when they stored their image, which a daemon forgets when it
+  /// ends or takes the next. Does nothing before the first update.
+  [[nodiscard]] Result<> poll_stored_images(std::span<const NodeIndex> nodes);
+  const std::vector<harness::StoredImage>& get_stored_images() const { return stored_images_; }
   /// The part of execute_step() that changes files: a snapshot, or a restart's change of disk.
   [[nodiscard]] Result<> update_disks(const harness::Step& step);
   void send_offer(const harness::Offer& offer);
@@ -77,12 +82,16 @@ class NodeGroup {
   void set_paused(NodeIndex node, bool is_paused);
   Result<> save_snapshot(NodeIndex node);
   Result<> convert_to_attacker(NodeIndex node, ScenarioTime time);
+  Result<> await_submissions(std::span<const NodeIndex> nodes);
+  Result<> submit_update(const harness::Step& step);
   Result<> submit_order(const harness::Step& step);
 
   const harness::ScenarioRun& run_;
   EventLoop& loop_;
   Settings settings_;
   DaemonSet daemons_;
+  std::vector<harness::StoredImage> stored_images_;
+  bool has_update_ = false;
   std::map<NodeIndex, Member> members_;
 };
 

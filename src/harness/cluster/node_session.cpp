@@ -77,6 +77,17 @@ void NodeSession::submit_order(const SignedOrder& order) {
   });
 }
 
+void NodeSession::send_request(const client::Json& request,
+                               client::ReplyHandler<client::Json> on_reply) {
+  ++open_submit_count_;
+  run_when_connected([this, request, handler = std::move(on_reply)] {
+    client_.send_request(request, [this, handler](const auto& reply) {
+      if (open_submit_count_ > 0) --open_submit_count_;
+      handler(reply);
+    });
+  });
+}
+
 void NodeSession::get_status(client::ReplyHandler<client::Status> on_reply) {
   client_.get_status(std::move(on_reply));
 }

@@ -6,6 +6,7 @@
 
 #include "authority/authority.h"
 #include "client/node_client.h"
+#include "client/protocol_json.h"
 #include "harness/cluster/observation.h"
 
 namespace fieldmesh::cluster {
@@ -34,6 +35,8 @@ class NodeSession {
 
   void send_message(const harness::Offer& offer, NodeId destination);
   void submit_order(const SignedOrder& order);
+  /// Counts as a submission until its reply.
+  void send_request(const client::Json& request, client::ReplyHandler<client::Json> on_reply);
   bool is_submitting() const { return open_submit_count_ > 0; }
   void get_status(client::ReplyHandler<client::Status> on_reply);
 

@@ -76,7 +76,8 @@ Json describe_step(const Field& field, const Step& step) {
             {"action", kActionNames[to_underlying(step.action)]},
             {"nodes", field.get_ids(step.nodes)},
             {"at_s", to_seconds(step.scheduled_time)}};
-  if (step.has_order()) json["via"] = field.get_ids(step.via);
+  if (step.has_via()) json["via"] = field.get_ids(step.via);
+  if (step.action == Action::kUpdate) json["size_kib"] = step.image_bytes / 1024;
   if (step.action == Action::kRestart) json["disk"] = kDiskModeNames[to_underlying(step.disk)];
   if (step.action == Action::kSetLoss) json["loss"] = step.loss;
   if (step.action == Action::kBlockLinks) json["link_count"] = step.links.size();

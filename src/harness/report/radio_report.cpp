@@ -40,8 +40,8 @@ bool carries_messages(FrameType type) {
 /// True for link acknowledgements and wake-up repetitions.
 bool is_medium_access_frame(FrameType type) {
   if (type == FrameType::kWake) return true;
-  return !is_broadcast(type) && !is_handshake(type) && !uses_control_key(type) &&
-         !uses_traffic_key(type);
+  return !is_broadcast(type) && !is_handshake(type) && !is_frozen(type) &&
+         !uses_control_key(type) && !uses_traffic_key(type);
 }
 
 /// Interpolation at `time` would move part of a burst that starts then to before it.

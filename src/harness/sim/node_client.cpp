@@ -6,6 +6,7 @@ namespace {
 struct ReportContext {
   History& history;
   FrameAudit& audit;
+  std::vector<StoredImage>& stored_images;
   ScenarioTime time;
   NodeIndex node;
 };
@@ -16,7 +17,7 @@ template <typename Report>
 void NodeClient::submit_report(Report report) {
   region_.submit_report([&world = region_.get_world(), node = node_,
                          function = std::move(report)](ScenarioTime time) {
-    function(ReportContext{world.run.get_history(), world.audit, time, node});
+    function(ReportContext{world.run.get_history(), world.audit, world.stored_images, time, node});
   });
 }
 
@@ -150,6 +151,12 @@ void NodeClient::on_revocation(NodeId id) {
 void NodeClient::on_route_changed(bool is_reachable) {
   emit_report([is_reachable](const ReportContext& context) {
     context.history.record_route(context.time, context.node, is_reachable);
+  });
+}
+
+void NodeClient::on_image_stored(std::uint32_t serial) {
+  emit_report([serial](const ReportContext& context) {
+    context.stored_images.push_back({context.node, serial, context.time});
   });
 }
 

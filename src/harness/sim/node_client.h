@@ -41,6 +41,7 @@ class NodeClient final : public Observer {
     cpu_.charge_computation(static_cast<int>(id_count) * kScannedIdCost);
   }
   void on_route_changed(bool is_reachable) override;
+  void on_image_stored(std::uint32_t serial) override;
   void on_inbox_changed() override { has_unread_messages_ = true; }
   void on_message_settled(NodeId destination, MessageId id, MessageState state) override;
   void on_frame_accepted(NodeId neighbor, Epoch epoch) override;

@@ -60,6 +60,15 @@ void SimulatedNode::submit_order(const SignedOrder& order) {
   });
 }
 
+void SimulatedNode::submit_update(const SignedUpdate& update) {
+  // What a fault keeps from being stored, the node fetches from its neighbours.
+  post_call([manifest = update.manifest](Node& node) {
+    std::ignore = node.find_updater()->submit_manifest(manifest);
+  });
+  for (const ChunkMessage& message : list_chunk_messages(update))
+    post_call([message](Node& node) { std::ignore = node.find_updater()->submit_chunk(message); });
+}
+
 void SimulatedNode::inject_frame(ByteView bytes, std::int8_t snr_db) {
   post_call([this, frame = FrameBuffer(bytes), snr_db](Node& node) {
     node.handle_frame({frame, snr_db, cpu_.get_time()});
@@ -88,7 +97,8 @@ void SimulatedNode::boot_firmware(DiskMode disk_mode) {
 }
 
 void SimulatedNode::create_firmware() {
-  const Platform platform{cpu_, entropy_, crypto_, disk_, firmware_radio_};
+  const Platform platform{cpu_,  entropy_,        crypto_,
+                          disk_, firmware_radio_, {&update_flash_, kScenarioBoard}};
   const MeshSettings& settings = world_.run.get_scenario().mesh;
   if (identity_.is_pump()) {
     WallClock& wall_clock = *this;
@@ -111,6 +121,7 @@ void SimulatedNode::replace_disk(DiskMode disk_mode) {
   if (disk_mode == DiskMode::kCorrupt) return disk_.corrupt_flash(random_);
   Snapshot contents = disk_mode == DiskMode::kSnapshot && snapshot_ ? *snapshot_ : Snapshot{};
   disk_.restore_image(std::move(contents.image), random_.draw_bits());
+  update_flash_.restore_contents(std::move(contents.update_contents));
   client_.set_inbox_cursor(contents.inbox_cursor);
 }
 
@@ -142,6 +153,7 @@ void SimulatedNode::cut_power() {
   radio_.end_request();
   cpu_.power_off();
   disk_.restore_image(disk_.capture_image(), random_.draw_bits());
+  update_flash_.cut_power();
   client_.handle_power_loss();
 }
 
@@ -153,8 +165,8 @@ void SimulatedNode::schedule_power_loss(std::uint64_t skipped_count) {
 }
 
 void SimulatedNode::take_snapshot() {
-  snapshot_ =
-      std::make_unique<Snapshot>(Snapshot{disk_.capture_image(), client_.get_inbox_cursor()});
+  snapshot_ = std::make_unique<Snapshot>(Snapshot{disk_.capture_image(), client_.get_inbox_cursor(),
+                                                  update_flash_.get_synced_contents()});
 }
 
 void SimulatedNode::set_paused(bool is_paused) {

@@ -33,6 +33,7 @@ class SimulatedNode final : private WallClock {
   radio::RadioUsage get_radio_usage() const { return region_.get_medium().get_usage(local_index_); }
   SimulatedDisk& get_disk() { return disk_; }
   const SimulatedDisk& get_disk() const { return disk_; }
+  SimulatedUpdateFlash& get_update_flash() { return update_flash_; }
   /// Summed over all boots.
   DropCounts get_drop_counts() const;
 
@@ -40,6 +41,8 @@ class SimulatedNode final : private WallClock {
 
   void send_offer(const Offer& offer);
   void submit_order(const SignedOrder& order);
+  /// Hands over one chunk at a time, between which the node handles frames.
+  void submit_update(const SignedUpdate& update);
   /// Passes `bytes` to the firmware as a received frame, bypassing the medium.
   void inject_frame(ByteView bytes, std::int8_t snr_db = 20);
   /// Runs `call` as a handler, with its costs charged.
@@ -73,6 +76,7 @@ class SimulatedNode final : private WallClock {
   struct Snapshot {
     DiskImage image;
     InboxCursor inbox_cursor{};
+    SimulatedUpdateFlash::Contents update_contents;
   };
 
   WallTime get_wall_time() override;
@@ -108,6 +112,7 @@ class SimulatedNode final : private WallClock {
   NodeClient client_;
   SimulatedDisk disk_;
 
+  SimulatedUpdateFlash update_flash_{world_.update_pages, cpu_};
   radio::Random random_;
   SeededEntropy entropy_;
   std::int32_t drift_ppb_;

@@ -23,6 +23,7 @@ void apply_step_to_node(const Step& step, SimulatedNode& node) {
       return node.set_paused(step.action == Action::kPause);
     case Action::kFillDisk:
     case Action::kFreeDisk:
+      node.get_update_flash().set_full(step.action == Action::kFillDisk);
       return node.get_disk().set_full(step.action == Action::kFillDisk);
     case Action::kRevoke:
     case Action::kRotate:
@@ -33,6 +34,7 @@ void apply_step_to_node(const Step& step, SimulatedNode& node) {
     case Action::kBlockLinks:
     case Action::kInterfere:
     case Action::kStopInterference:
+    case Action::kUpdate:
       return;
   }
 }
@@ -103,6 +105,7 @@ Measurements Simulation::collect_measurements() {
   deliver_reports();
   Measurements measurements = recorder_.collect_measurements(now_);
   measurements.lockout_answers = lockout_poller_.get_answers();
+  measurements.stored_images = world_.stored_images;
   measurements.violations = world_.violations.get_violations();
   world_.adversary.add_results(measurements);
   return measurements;
@@ -229,7 +232,10 @@ void Simulation::execute_next_step() {
   world_.adversary.handle_step(step);
   for (const NodeIndex node : step.nodes) apply_step_to_node(step, *nodes_[node]);
   world_.adversary.synchronize_replicas();
-  for (const NodeIndex node : step.via) nodes_[node]->submit_order(step.order);
+  for (const NodeIndex node : step.via) {
+    step.has_order() ? nodes_[node]->submit_order(step.order)
+                     : nodes_[node]->submit_update(step.update);
+  }
 }
 
 void Simulation::add_thief_regions(std::span<const NodeIndex> thieves) {

@@ -4,6 +4,7 @@
 #include "harness/adversary/adversary.h"
 #include "harness/audit/frame_audit.h"
 #include "harness/audit/nonce_audit.h"
+#include "harness/sim/simulated_update_flash.h"
 
 namespace fieldmesh::harness {
 
@@ -18,6 +19,9 @@ struct World {
   const ScenarioTime start_time;
   DropPredicate should_drop;
 
+  /// Thread-safe.
+  PagePool update_pages;
+  std::vector<StoredImage> stored_images;
   ViolationList violations;
   NonceAudit nonce_audit;
   FrameAudit audit;

@@ -10,6 +10,7 @@
 #include "station/service/controller_json.h"
 #include "station/service/coverage_json.h"
 #include "station/service/csv_export.h"
+#include "station/service/firmware_json.h"
 #include "station/service/irrigation_log.h"
 #include "station/service/metrics.h"
 #include "station/service/program_requests.h"
@@ -142,6 +143,12 @@ HttpResponse serve_site_search(StationContext& station, const HttpRequest& reque
   const auto sites = station.sites.get_snapshot().index;
   return make_json_response(unwrap_result(
       client::search_farm_sites(pump.get_request_sender(), sites->get_sites(), text->second)));
+}
+
+HttpResponse serve_firmware(StationContext& station, const HttpRequest& /*request*/) {
+  PumpClient pump(station.directory);
+  return make_json_response(query_firmware_progress(pump, station.directory.open_store(),
+                                                    *station.sites.get_snapshot().index));
 }
 
 HttpResponse serve_valve_status(StationContext& station, const HttpRequest& request) {
@@ -385,6 +392,7 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
   add_query("/metrics", HttpLane::kHealth, serve_metrics);
   add_query("/api/v1/controllers", HttpLane::kNode, serve_without_parameters<serve_controllers>);
   add_query("/api/v1/map.geojson", HttpLane::kNode, serve_without_parameters<serve_map>);
+  add_query("/api/v1/firmware", HttpLane::kNode, serve_without_parameters<serve_firmware>);
   add_query("/api/v1/lockout", HttpLane::kNode, serve_lockout);
   add_query("/api/v1/farm", HttpLane::kNode, serve_without_parameters<serve_farm>);
   add_query("/api/v1/farm/sites", HttpLane::kNode, serve_site_search);

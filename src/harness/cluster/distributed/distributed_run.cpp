@@ -14,6 +14,11 @@ bool is_busiest_relay(const std::optional<harness::Selector>& selector) {
 Result<> check_distributed_run(const harness::Scenario& scenario, const RunIdentity& identity) {
   FIELDMESH_TRY(check_events_supported(scenario));
   for (const harness::ScenarioEvent& event : scenario.events) {
+    if (event.action == harness::Action::kUpdate) {
+      return make_input_error(
+          "{}: line {}: an update needs `fieldmesh sim` or `fieldmesh cluster run`", scenario.name,
+          event.line_number);
+    }
     if (!event.attacks.empty() || is_busiest_relay(event.nodes) || is_busiest_relay(event.via) ||
         is_busiest_relay(event.to)) {
       return make_input_error(

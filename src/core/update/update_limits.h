@@ -1,0 +1,36 @@
+// The limits and timers of updates, each with its reason. None is part of the frozen protocol,
+// except kFrozenAwakeFrameCount.
+#pragma once
+
+#include "core/base/rate_limiter.h"
+
+namespace fieldmesh {
+
+/// Between two requests lie this many contention times for each neighbour, because all of them
+/// fetch at once: 0.7 s on the reference profile, in which an image takes a tenth of the air.
+inline constexpr int kRequestContentionTimes = 14;
+inline constexpr std::size_t kMinPacedNeighborCount = 2;
+inline constexpr std::size_t kMaxPacedNeighborCount = 12;
+/// Serving one image costs a third of fetching it, so more clients would drain a few batteries.
+inline constexpr std::size_t kMaxUpdateClientCount = 2;
+/// The same for clients that have no other source.
+inline constexpr std::size_t kMaxUrgentClientCount = 4;
+/// Answers and offers to one peer, and requests that bring no chunk. A status takes one token, and
+/// a burst several: five images for each new manifest, and then 0.01 mA.
+inline constexpr RateLimit kUpdatePeerRate{4096, 10s};
+/// Each transmission on the frozen link takes as many, because it keeps the receiver on.
+inline constexpr int kBurstTokenCount = 4;
+/// Frozen handshakes that no progress follows, in each direction: 0.04 mA.
+inline constexpr RateLimit kFrozenHandshakeRate{8, 60s};
+/// Requests and adverts that an unauthenticated advert may cause.
+inline constexpr RateLimit kAdvertResponseRate{8, 2min};
+/// After an advert or a frozen frame, its sender listens for the airtime of this many full frames.
+inline constexpr int kFrozenAwakeFrameCount = 320;
+/// With its listening, an advert costs 2.5 mC. One of 15 neighbours sends one every 4 minutes.
+inline constexpr Duration kUpdateAdvertInterval = 1h;
+/// From its boot. A node with neighbours of its own version is reconciled sooner.
+inline constexpr Duration kUnreconciledServingDelay = 12s;
+/// A node offers an activation to its neighbours for at least this long before it restarts.
+inline constexpr Duration kActivationDelay = 10s;
+
+}  // namespace fieldmesh

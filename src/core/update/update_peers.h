@@ -1,0 +1,54 @@
+// The nodes that update messages are exchanged with: the neighbours, over their link sessions, and
+// the peer of the frozen link. Every transmission to a peer takes a token from its budget.
+#pragma once
+
+#include <bitset>
+
+#include "core/update/frozen_link.h"
+
+namespace fieldmesh {
+
+/// A NeighborIndex, or kFrozenPeer.
+using PeerIndex = std::uint8_t;
+inline constexpr PeerIndex kFrozenPeer = kNeighborCapacity;
+inline constexpr PeerIndex kPeerCount = kFrozenPeer + 1;
+using PeerSet = std::bitset<kPeerCount>;
+
+class UpdatePeers {
+ public:
+  UpdatePeers(Environment& environment, Links& links, const RevocationLog& revocations)
+      : frozen_link(environment, links, revocations),
+        environment_(environment),
+        links_(links),
+        revocations_(revocations) {}
+
+  /// True if the peer is alive and unrevoked, and has a token left.
+  bool is_usable(PeerIndex peer) const;
+  PeerSet get_usable_peers() const;
+  NodeId get_id(PeerIndex peer) const;
+  /// The expected transmissions. The frozen link keeps both receivers on, so it is the last resort.
+  Cost get_cost(PeerIndex peer) const;
+  /// When a failed transmission may be repeated.
+  Instant get_retry_time(PeerIndex peer) const;
+  /// The time between two requests to `peer`.
+  Duration get_request_interval(PeerIndex peer) const;
+
+  /// These three require is_usable().
+  FrameBuffer seal_message(PeerIndex peer, ByteView message);
+  void send_frames(PeerIndex peer, const Burst& frames);
+  void send_status(PeerIndex peer, const UpdateStatus& status);
+
+  void refund_token(PeerIndex peer) { budgets_[peer].refund_tokens(1); }
+  void refill_budgets() { budgets_ = {}; }
+
+  FrozenLink frozen_link;
+
+ private:
+  Environment& environment_;
+  Links& links_;
+  const RevocationLog& revocations_;
+  /// A new session does not refill its entry, because an insider can start any number.
+  std::array<RateLimiter<kUpdatePeerRate>, kPeerCount> budgets_{};
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,241 @@
+#include "core/update/updater.h"
+
+#include <utility>
+
+namespace fieldmesh {
+namespace {
+
+/// After a pause of this many request intervals, the peers may have stopped asking.
+constexpr int kReannouncementIntervals = 16;
+/// The neighbours of a node that asks for adverts answer within this many reply timeouts.
+constexpr int kAdvertReplyTimeouts = 8;
+/// A new update is advertised within this time, for neighbours of another version.
+constexpr Duration kMaxNewsAdvertDelay = 2min;
+/// Leaves the CPU to received frames between two calls that erase.
+constexpr Duration kUpdateErasePause = 2ms;
+
+}  // namespace
+
+Updater::Updater(Environment& environment, const UpdatePlatform& platform, Links& links,
+                 const RevocationLog& revocations, const Reconciler& reconciler)
+    : environment_(environment),
+      links_(links),
+      revocations_(revocations),
+      reconciler_(reconciler),
+      store_(platform, environment.crypto, environment.identity.root_key),
+      peers_(environment, links, revocations),
+      server_(environment, peers_, store_),
+      fetcher_(environment, peers_, store_),
+      advertiser_(environment, links, peers_.frozen_link,
+                  store_.get_progress() != UpdateProgress{}),
+      announced_progress_(store_.get_progress()) {
+  refresh_image_state();
+  finish_step();
+}
+
+UpdateResult Updater::submit_manifest(const UpdateManifest& manifest) {
+  const UpdateResult result = store_.add_manifest(manifest);
+  finish_step();
+  return result;
+}
+
+UpdateResult Updater::submit_chunk(const ChunkMessage& message) {
+  const UpdateResult result = store_.add_chunk(message);
+  finish_step();
+  return result;
+}
+
+bool Updater::is_activation_due() const {
+  return activate_at_ != kNever && environment_.get_time() >= activate_at_;
+}
+
+bool Updater::mark_image(UpdateSlot::Mark mark) {
+  const bool is_marked = store_.get_slot(UpdateKind::kImage).set_mark(mark);
+  activate_at_ = kNever;
+  refresh_image_state();
+  finish_step();
+  return is_marked;
+}
+
+void Updater::end_trial() {
+  store_.end_trial();
+  refresh_image_state();
+  // A newer image may have been refused meanwhile, and its holders answer an offer with their own.
+  server_.offer_status(peers_.get_usable_peers());
+  finish_step();
+}
+
+void Updater::handle_state_change() {
+  if (store_.get_slot(UpdateKind::kActivation).is_empty()) return;
+  refresh_image_state();
+  finish_step();
+}
+
+void Updater::refresh_image_state() {
+  const Identity& identity = environment_.identity;
+  const bool needs_owner =
+      !identity.is_pump() && !store_.get_slot(UpdateKind::kActivation).is_empty();
+  const NodeId owner_id =
+      needs_owner ? revocations_.resolve_pump(identity.get_id(), identity.pump_id) : kNoNode;
+  report_.state = store_.read_image_state(identity.get_id(), owner_id);
+  if (report_.state != ImageState::kActivating ||
+      store_.get_slot(UpdateKind::kImage).has_mark(UpdateSlot::Mark::kRequested)) {
+    activate_at_ = kNever;
+  } else if (activate_at_ == kNever) {
+    activate_at_ =
+        environment_.get_time() + environment_.draw_delay(kActivationDelay, 2 * kActivationDelay);
+  }
+}
+
+bool Updater::needs_trial_peer() const {
+  return store_.get_platform().is_on_trial && !has_reached_peer_;
+}
+
+void Updater::handle_frozen_frame(const Frame& frame) {
+  FrozenLink& link = peers_.frozen_link;
+  if (frame.header.type == FrameType::kUpdateAdvert) {
+    handle_advert(frame);
+  } else if (frame.header.type == FrameType::kUpdateHello) {
+    if (store_.get_progress() != UpdateProgress{}) link.handle_hello(frame);
+  } else if (frame.header.type == FrameType::kUpdateReply) {
+    if (link.handle_reply(frame)) fetcher_.add_candidate(kFrozenPeer);
+  } else if (const auto message = link.open_message(frame)) {
+    handle_message(kFrozenPeer, *message);
+  }
+  finish_step();
+}
+
+void Updater::handle_advert(const Frame& frame) {
+  const auto message = parse_update_message(frame.body);
+  const auto* status = message ? std::get_if<UpdateStatus>(&*message) : nullptr;
+  if (status == nullptr) return environment_.count_drop(DropReason::kMalformed);
+  const Instant now = environment_.get_time();
+  const UpdateProgress progress = store_.get_progress();
+  const bool is_ahead = progress.find_lead_over(status->progress).has_value();
+  const bool is_behind = status->progress.find_lead_over(progress).has_value();
+  // A link session with the sender proves nothing, because it may have restarted with another
+  // version.
+  if ((is_behind || (needs_trial_peer() && status->progress != UpdateProgress{})) &&
+      fetcher_.needs_source()) {
+    peers_.frozen_link.request_session(frame.header.source);
+  } else if (!is_ahead && !status->is_request) {
+    advertiser_.suppress_triggered_advert();
+  } else if (progress != UpdateProgress{} && advert_budget_.try_consume_token(now)) {
+    advertiser_.trigger_advert(kAdvertReplyTimeouts * environment_.get_reply_timeout());
+  }
+}
+
+void Updater::handle_link_frame(const AuthenticatedFrame& frame) {
+  handle_message(frame.sender.index, frame.payload);
+  finish_step();
+}
+
+void Updater::handle_message(PeerIndex peer, ByteView bytes) {
+  const auto message = parse_update_message(bytes);
+  if (!message) return environment_.count_drop(DropReason::kMalformed);
+  has_reached_peer_ = true;
+  bool is_stored = false;
+  if (const auto* status = std::get_if<UpdateStatus>(&*message)) {
+    handle_status(peer, *status);
+  } else if (const auto* manifest = std::get_if<UpdateManifest>(&*message)) {
+    is_stored = fetcher_.handle_manifest(peer, *manifest);
+  } else if (const auto* chunk = std::get_if<ChunkMessage>(&*message)) {
+    is_stored = fetcher_.handle_chunk(peer, *chunk);
+  }
+  if (is_stored && peer == kFrozenPeer) peers_.frozen_link.record_progress();
+}
+
+void Updater::handle_status(PeerIndex peer, const UpdateStatus& status) {
+  fetcher_.handle_status(peer, status);
+  if (status.is_request) return server_.handle_request(peer, status);
+  const UpdateProgress progress = store_.get_progress();
+  if (!progress.find_lead_over(status.progress)) {
+    server_.withdraw_offer(peer);
+  } else if (store_.is_complete() && !status.progress.find_lead_over(progress)) {
+    server_.offer_status(PeerSet().set(peer));
+  }
+}
+
+void Updater::handle_link_change(const LinkEvent& event) {
+  if (!event.is_alive() && links_.neighbors.count_working() == 0) {
+    advertiser_.trigger_advert(kMaxNewsAdvertDelay);
+    finish_step();
+  }
+  if (!event.is_alive() || event.previous_state >= LinkState::kMismatched ||
+      store_.get_progress() == UpdateProgress{})
+    return;
+  server_.offer_status(PeerSet().set(event.index));
+  // A trial needs an answer, which an offer gets only from a peer that is ahead.
+  if (needs_trial_peer()) fetcher_.add_candidate(event.index);
+  fetcher_.resume_fetch();
+  finish_step();
+}
+
+Instant Updater::run_due_timers(Instant /*now*/) {
+  fetcher_.step_erase();
+  finish_step();
+  return timer_at_;
+}
+
+void Updater::transmit_next(Instant now) {
+  sender_ = Sender::kOther;
+  if (peers_.frozen_link.has_handshake_frame()) {
+    peers_.frozen_link.send_handshake_frame();
+  } else if (fetcher_.get_transmit_deadline() <= now) {
+    sender_ = Sender::kFetcher;
+    fetcher_.transmit_next(now);
+  } else if (get_serving_time() <= now) {
+    sender_ = Sender::kServer;
+    server_.transmit_next(now);
+  } else {
+    const bool needs_peer =
+        links_.neighbors.count_working() == 0 || fetcher_.is_stalled() || needs_trial_peer();
+    advertiser_.transmit_next(now, {.progress = store_.get_progress(), .is_request = needs_peer});
+  }
+  finish_step();
+}
+
+void Updater::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& result) {
+  if (sender_ == Sender::kFetcher) fetcher_.handle_transmit_result(result);
+  if (sender_ == Sender::kServer) server_.handle_transmit_result(result);
+  finish_step();
+}
+
+void Updater::finish_step() {
+  if (const UpdateProgress progress = store_.get_progress(); progress != announced_progress_)
+    announce_progress(progress);
+  const UpdateSlot& image = store_.get_slot(UpdateKind::kImage);
+  report_.serial = get_serial(image.get_revision());
+  report_.stored_percent = image.get_stored_percent();
+  const Instant now = environment_.get_time();
+  timer_at_ = activate_at_ > now ? activate_at_ : kNever;
+  if (fetcher_.needs_erase()) timer_at_ = now + kUpdateErasePause;
+  transmit_at_ =
+      peers_.frozen_link.has_handshake_frame()
+          ? now
+          : std::min(fetcher_.get_transmit_deadline(), advertiser_.get_transmit_deadline());
+  serve_at_ = server_.get_transmit_deadline();
+}
+
+void Updater::announce_progress(const UpdateProgress& progress) {
+  const Instant now = environment_.get_time();
+  bool has_news = now - std::exchange(progressed_at_, now) >
+                  kReannouncementIntervals * peers_.get_request_interval(0);
+  for (const UpdateKind kind : kUpdateKinds) {
+    const UpdatePosition previous = std::exchange(announced_progress_[kind], progress[kind]);
+    if (previous == progress[kind]) continue;
+    const bool is_complete = store_.get_slot(kind).is_complete();
+    const bool is_new_revision = previous.revision != progress[kind].revision;
+    if (previous.revision < progress[kind].revision) peers_.refill_budgets();
+    if (is_complete) advertiser_.trigger_advert(kMaxNewsAdvertDelay);
+    if (is_complete || is_new_revision) refresh_image_state();
+    if (is_complete && kind == UpdateKind::kImage && progress[kind].revision != Revision{})
+      environment_.observer.on_image_stored(get_serial(progress[kind].revision));
+    // A manifest alone is not offered, because the requests for its chunks would be fruitless.
+    has_news = is_complete || (!is_new_revision && (has_news || previous.chunk_count == 0));
+  }
+  if (has_news) server_.offer_status(peers_.get_usable_peers() & ~fetcher_.get_candidates());
+  if (fetcher_.get_transmit_deadline() == kNever) fetcher_.resume_fetch();
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,104 @@
+#include "daemon/firmware_methods.h"
+
+#include "client/firmware_progress.h"
+#include "core/wire/codec.h"
+#include "host/signed_update.h"
+
+namespace fieldmesh::daemon {
+namespace {
+
+Json describe_slot(const UpdateSlot& slot) {
+  const auto manifest = slot.read_manifest();
+  if (!manifest) return nullptr;
+  Json json{
+      {"serial", manifest->serial},
+      {"size_bytes", manifest->content_bytes},
+      {"stored_bytes", std::min<std::size_t>(slot.get_stored_chunk_count() * kChunkContentBytes,
+                                             manifest->content_bytes)}};
+  if (manifest->kind == UpdateKind::kImage) {
+    json["board"] = format_update_name(manifest->board);
+    json["version"] = format_update_name(manifest->version);
+  }
+  return json;
+}
+
+void throw_on_update_error(NodeHost& host, const UpdateResult& result, const UpdateSlot& slot,
+                           const UpdateManifest& manifest) {
+  if (result) return;
+  switch (result.error()) {
+    case UpdateError::kNotAuthentic:
+      throw RequestFailure("bad_signature",
+                           "the file is altered, or another network's authority has signed it");
+    case UpdateError::kOutdated:
+      throw RequestFailure(client::kSuperseded,
+                           fmt::format("the file has serial {}, but the node has {}; use a later "
+                                       "file, or sign again with a higher --serial",
+                                       manifest.serial, get_serial(slot.get_revision())));
+    case UpdateError::kTooLarge:
+      throw RequestFailure(kLimitExceeded, fmt::format("the content has {} bytes; the limit is {}",
+                                                       manifest.content_bytes,
+                                                       get_max_content_bytes(manifest.kind)));
+    default:
+      throw RequestFailure(kStorageFailure, host.get_update_file().get_error());
+  }
+}
+
+}  // namespace
+
+Json get_firmware_status(NodeHost& host, const Request& request) {
+  request.reject_unknown_fields();
+  const Updater& updater = host.get_updater();
+  const UpdateStore& store = updater.get_store();
+  const std::string board = format_update_name(store.get_platform().board);
+  const auto stored_at = host.get_image_stored_time();
+  return {{"state", get_image_state_name(updater.get_report().state)},
+          {"board", board.empty() ? Json() : Json(board)},
+          {"image", describe_slot(store.get_slot(UpdateKind::kImage))},
+          {"activation", describe_slot(store.get_slot(UpdateKind::kActivation))},
+          {"stored_time_us", stored_at ? Json(client::to_microseconds(*stored_at)) : Json()}};
+}
+
+Json get_firmware_progress(PumpNode& node, const Request& request) {
+  request.reject_unknown_fields();
+  std::map<NodeId, FirmwareReport> reports;
+  for (const ControllerStatus& controller : node.list_controllers()) {
+    if (!controller.is_revoked && !controller.is_moved_away)
+      reports.emplace(controller.id, controller.firmware);
+  }
+  return client::summarize_firmware_progress(node.find_updater()->get_report().serial, reports);
+}
+
+Json stage_firmware(NodeHost& host, Request& request) {
+  const auto manifest = parse_manifest(request.take_required<ByteVector>("manifest"));
+  const auto first_index = request.take_optional<std::uint64_t>("first_chunk").value_or(0);
+  const auto chunks = request.take_optional<ByteVector>("chunks").value_or(ByteVector{});
+  request.reject_unknown_fields();
+  if (!manifest) throw RequestFailure(kBadRequest, "manifest is not an update's manifest");
+  if (chunks.size() % sizeof(UpdateChunk) != 0 || first_index > manifest->get_chunk_count()) {
+    throw RequestFailure(
+        kBadRequest,
+        fmt::format("chunks must be a multiple of {} bytes, and first_chunk at most {}",
+                    sizeof(UpdateChunk), manifest->get_chunk_count()));
+  }
+
+  Updater& updater = host.get_updater();
+  const auto get_slot = [&]() -> const UpdateSlot& {
+    return updater.get_store().get_slot(manifest->kind);
+  };
+  const auto stored = get_slot().read_manifest();
+  UpdateResult result;
+  if (!stored || encode_manifest(*stored) != encode_manifest(*manifest))
+    result = updater.submit_manifest(*manifest);
+  Reader reader(chunks);
+  for (std::size_t index = first_index; result && reader.get_remaining_size() != 0; ++index) {
+    const ChunkMessage message{manifest->kind, static_cast<std::uint16_t>(index),
+                               reader.read_array<UpdateChunk>()};
+    if (index == get_slot().get_stored_chunk_count() && !get_slot().is_complete())
+      result = updater.submit_chunk(message);
+  }
+  host.schedule_poll();
+  throw_on_update_error(host, result, get_slot(), *manifest);
+  return {{"next_chunk", get_slot().get_stored_chunk_count()}};
+}
+
+}  // namespace fieldmesh::daemon

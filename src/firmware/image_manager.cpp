@@ -1,0 +1,45 @@
+#include "firmware/image_manager.h"
+
+namespace fieldmesh::firmware {
+namespace {
+
+/// An image runs for this share of its trial before it confirms itself, so that an early crash
+/// leads to a revert.
+constexpr int kTrialShareDivisor = 4;
+constexpr Duration kConfirmationRetryInterval = 1s;
+
+}  // namespace
+
+ImageManager::ImageManager(UpdateBoard* board, Crypto& crypto, const RootPublicKey& root_key)
+    : board_(board) {
+  if (board == nullptr) return;
+  const ProgramStore& program = program_.emplace(board->get_program_flash(), crypto, root_key);
+  const auto manifest = program.load_installed_manifest();
+  if (!manifest) return;
+  platform_ = {.flash = &board->get_update_flash(),
+               .board = board->get_name(),
+               .running_serial = manifest->serial,
+               .is_on_trial = manifest->serial > program.read_confirmed_serial()};
+  if (platform_.is_on_trial)
+    confirm_at_ = Instant{Duration{1s} * manifest->trial_seconds / kTrialShareDivisor};
+}
+
+Instant ImageManager::run_timers(ControllerNode& node, Instant now) {
+  Updater* updater = node.find_updater();
+  if (updater == nullptr || !program_) return kNever;
+  if (now >= confirm_at_) {
+    const bool is_confirmed =
+        updater->has_reached_peer() && program_->confirm_serial(platform_.running_serial);
+    confirm_at_ = is_confirmed ? kNever : now + kConfirmationRetryInterval;
+    if (is_confirmed) {
+      board_->stop_trial_timer();
+      updater->end_trial();
+      return now;
+    }
+  }
+  if (node.is_installation_due() && updater->mark_image(UpdateSlot::Mark::kRequested))
+    board_->reset_processor();
+  return confirm_at_;
+}
+
+}  // namespace fieldmesh::firmware

@@ -1,0 +1,49 @@
+// The bootloader on QEMU's mps2-an386. docs/porting.md describes how to run it.
+
+#include "core/update/bootloader.h"
+#include "firmware/boot_crypto.h"
+#include "firmware/mps2/devices.h"
+#include "firmware/mps2/memory_map.h"
+#include "firmware/mps2/startup.h"
+
+namespace fieldmesh::mps2 {
+
+/// Takes the stack pointer and the entry point from the vector table at `address`.
+extern "C" [[noreturn]] void start_image(std::uintptr_t address);
+
+namespace {
+
+class BootPrinter final : public BootObserver {
+ public:
+  void on_boot_step(BootStep step, std::uint32_t serial) override {
+    constexpr std::array kNames{"back_up", "install", "refuse", "revert"};
+    print_line("bootloader", kNames[to_underlying(step)], serial);
+  }
+};
+
+}  // namespace
+
+int run_program() {
+  const std::optional<Identity> identity = load_identity();
+  if (!identity) {
+    print_line("error: the flash has no controller identity");
+    return 1;
+  }
+  TimerClock clock;
+  MappedFlash program_flash(kProgramMemory.get_bytes(), clock);
+  MappedFlash update_flash(kUpdateMemory.get_bytes(), clock);
+  firmware::BootCrypto crypto;
+  BootPrinter printer;
+  const std::optional<BootImage> image =
+      Bootloader(program_flash, &update_flash, crypto, identity->root_key, kBoardName, printer)
+          .prepare_image();
+  if (!image) {
+    print_line("error: no flash has an allowed image");
+    return 1;
+  }
+  print_line("bootloader", image->is_on_trial ? "try" : "start", image->manifest.serial);
+  if (image->is_on_trial) start_watchdog(std::chrono::seconds{image->manifest.trial_seconds});
+  start_image(kProgramMemory.address);
+}
+
+}  // namespace fieldmesh::mps2

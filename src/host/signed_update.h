@@ -1,0 +1,33 @@
+// An image or an activation with its manifest, as `fieldmesh firmware` writes it to a file.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "core/update/update_messages.h"
+#include "host/result.h"
+#include "host/text.h"
+
+namespace fieldmesh {
+
+struct SignedUpdate {
+  UpdateManifest manifest;
+  ByteVector content;
+};
+
+/// Returns the chunks of `content` under `serial`, and sets `first_hash`.
+std::vector<UpdateChunk> split_content(ByteView content, std::uint32_t serial,
+                                       ChunkHash& first_hash);
+std::vector<ChunkMessage> list_chunk_messages(const SignedUpdate& update);
+
+std::string encode_update_file(const SignedUpdate& update);
+/// Checks the content against the manifest, but not the manifest's signature.
+[[nodiscard]] Result<SignedUpdate> read_update_file(const std::filesystem::path& path);
+
+/// Removes the padding.
+std::string format_update_name(const UpdateName& name);
+/// Accepts 1 to 16 letters, digits and `._+-`. `description` names the value in the error.
+[[nodiscard]] Result<UpdateName> parse_update_name(std::string_view text,
+                                                   std::string_view description);
+
+}  // namespace fieldmesh

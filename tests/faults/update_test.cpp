@@ -1,0 +1,176 @@
+// Images that spread while nodes fail, change their protocol version or attack.
+
+#include "faults/fault_mesh.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+constexpr std::size_t kImageBytes = 65'536;
+constexpr std::size_t kImageChunkCount = count_chunks(kImageBytes);
+
+FaultScenario create_update_scenario(PowerMode power_mode, std::uint32_t column_count,
+                                     std::uint32_t row_count) {
+  FaultScenario scenario(power_mode, column_count, row_count);
+  scenario.duration = 120s;
+  scenario.traffic.reading_interval = 30s;
+  ScenarioEvent& event = scenario.add_event(0s, Action::kUpdate);
+  event.image_bytes = kImageBytes;
+  event.via = NodeIds{kPump};
+  return scenario;
+}
+
+std::size_t count_stored_chunks(FaultMesh& mesh, NodeId id) {
+  SimulatedNode& node = mesh.simulation.get_node(id);
+  HostCrypto crypto;
+  return UpdateStore({&node.get_update_flash()}, crypto, node.get_identity().root_key)
+      .get_progress()[UpdateKind::kImage]
+      .chunk_count;
+}
+
+nlohmann::ordered_json expect_all_staged(FaultMesh& mesh, int controller_count) {
+  nlohmann::ordered_json update = mesh.expect_no_violation().report.at("updates").at(0);
+  EXPECT_EQ(update.at("eligible_count"), controller_count);
+  EXPECT_EQ(update.at("staged_count"), controller_count) << update;
+  return update;
+}
+
+/// Nodes below `boundary` and the others drop each other's frames, except the frozen ones.
+void split_protocol_versions(FaultMesh& mesh, NodeId boundary) {
+  mesh.simulation.set_drop_predicate([boundary](NodeId receiver, const Frame& frame) {
+    return (receiver < boundary) != (frame.header.source < boundary) &&
+           !is_frozen(frame.header.type);
+  });
+}
+
+using UpdateTest = PowerModeTest;
+
+TEST_P(UpdateTest, ImageIsPipelinedAlongAChain) {
+  FaultMesh mesh(create_update_scenario(GetParam(), 16, 1));
+  mesh.restrict_to_chain();
+  const nlohmann::ordered_json staged_s = expect_all_staged(mesh, 15).at("staged_s");
+  // One hop after the other would take twice as long for 15 hops as for 8.
+  EXPECT_LT(staged_s.at("max").get<double>(), 1.6 * staged_s.at("p50").get<double>());
+}
+
+TEST_P(UpdateTest, RestartedNodeResumesAndAbsentNodeCatchesUp) {
+  constexpr NodeId kRestarted{6};
+  constexpr NodeId kAbsent{12};
+  FaultScenario scenario = create_update_scenario(GetParam(), 4, 3);
+  scenario.add_event(-10s, Action::kKill, {kAbsent});
+  scenario.add_event(70s, Action::kRestart, {kAbsent});
+  FaultMesh mesh(scenario);
+  ASSERT_TRUE(mesh.simulation.wait_until(
+      [&] { return count_stored_chunks(mesh, kRestarted) > kImageChunkCount / 2; }, 90s, 1s));
+  const std::size_t stored_count = count_stored_chunks(mesh, kRestarted);
+  ASSERT_LT(stored_count, kImageChunkCount);
+  mesh.simulation.get_node(kRestarted).boot_firmware();
+  EXPECT_EQ(count_stored_chunks(mesh, kRestarted), stored_count);
+  expect_all_staged(mesh, 11);
+}
+
+TEST_P(UpdateTest, ImageContinuesWhenItsOnlySourceReturns) {
+  FaultScenario scenario = create_update_scenario(GetParam(), 5, 1);
+  scenario.duration = 400s;
+  scenario.add_event(2s, Action::kKill, {kPump});
+  scenario.add_event(330s, Action::kRestart, {kPump});
+  FaultMesh mesh(scenario);
+  mesh.restrict_to_chain();
+  mesh.simulation.run_until(200s);
+  ASSERT_THAT(count_stored_chunks(mesh, NodeId{5}),
+              testing::AllOf(testing::Gt(0), testing::Lt(kImageChunkCount)));
+  int frame_count = 0;
+  mesh.add_frame_tap([&](NodeId, const Frame& frame) {
+    frame_count += frame.header.type == FrameType::kUpdate ? 1 : 0;
+  });
+  mesh.simulation.run_until(300s);
+  EXPECT_LT(frame_count, 100) << "a stalled fetch must back off";
+  expect_all_staged(mesh, 4);
+}
+
+TEST_P(UpdateTest, ImageCrossesToAnotherProtocolVersion) {
+  FaultScenario scenario = create_update_scenario(GetParam(), 3, 4);
+  scenario.duration = 240s;
+  scenario.traffic = {.reading_interval = 0s, .commands_per_s = 0};
+  FaultMesh mesh(scenario);
+  split_protocol_versions(mesh, NodeId{7});
+  mesh.simulation.run_until(240s);
+  EXPECT_TRUE(mesh.get_status(NodeId{7}).routes.empty());
+  for (const NodeId id : make_id_range(2, 12))
+    EXPECT_EQ(count_stored_chunks(mesh, id), kImageChunkCount) << to_underlying(id);
+}
+
+TEST_P(UpdateTest, NodeOfAnotherVersionFindsTheImageLongAfterwards) {
+  constexpr NodeId kStraggler{6};
+  FaultScenario scenario = create_update_scenario(GetParam(), 3, 2);
+  scenario.duration = 400s;
+  scenario.add_event(-30s, Action::kKill, {kStraggler});
+  scenario.add_event(300s, Action::kRestart, {kStraggler});
+  FaultMesh mesh(scenario);
+  split_protocol_versions(mesh, kStraggler);
+  mesh.simulation.run_until(400s);
+  EXPECT_EQ(mesh.get_status(kStraggler).neighbor_count, 0U);
+  EXPECT_EQ(count_stored_chunks(mesh, kStraggler), kImageChunkCount);
+}
+
+TEST_P(UpdateTest, RevokedNodeGetsNothing) {
+  constexpr NodeId kRevoked{5};
+  FaultScenario scenario = create_update_scenario(GetParam(), 3, 2);
+  scenario.duration = 300s;
+  scenario.add_revocation(-5s, {kRevoked}, {kPump});
+  FaultMesh mesh(scenario);
+  int hello_count = 0;
+  mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
+    hello_count += sender == kRevoked && frame.header.type == FrameType::kUpdateHello ? 1 : 0;
+  });
+  expect_all_staged(mesh, 4);
+  EXPECT_GT(hello_count, 0);
+  EXPECT_EQ(count_stored_chunks(mesh, kRevoked), 0U);
+}
+
+TEST(UpdateAttackTest, InsiderDoesNotStopAnImage) {
+  FaultScenario scenario = create_update_scenario(PowerMode::kLow, 4, 3);
+  scenario.traffic = {.reading_interval = 0s, .commands_per_s = 0};
+  scenario.add_event(-10s, Action::kSteal, {NodeId{6}}).attacks = {Attack::kForgeUpdate};
+  FaultMesh mesh(scenario);
+  EXPECT_LT(expect_all_staged(mesh, 10).at("staged_s").at("max"), 90);
+}
+
+TEST(UpdateAttackTest, InsiderExhaustsItsBudgetAndPlantsNothing) {
+  constexpr NodeId kVictim{2};
+  FaultScenario scenario = create_update_scenario(PowerMode::kLow, 3, 1);
+  scenario.duration = 2000s;
+  scenario.traffic = {.reading_interval = 0s, .commands_per_s = 0};
+  scenario.add_event(-10s, Action::kSteal, {NodeId{3}}).attacks = {Attack::kForgeUpdate};
+  FaultMesh mesh(scenario);
+  mesh.restrict_to_chain();
+  int frame_count = 0;
+  mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
+    if (sender == kVictim &&
+        (frame.header.type == FrameType::kUpdate || is_frozen(frame.header.type)))
+      ++frame_count;
+  });
+  mesh.simulation.run_until(300s);
+  EXPECT_GT(frame_count, 2000) << "a new image gives each peer a full budget";
+  mesh.simulation.run_until(1700s);
+  frame_count = 0;
+  mesh.simulation.run_until(2000s);
+  // A full frame takes 0.02 mC, so this is 0.02 mA.
+  EXPECT_LT(frame_count, 300);
+  EXPECT_GT(mesh.get_drop_count(kVictim, DropReason::kBadTag), 0U);
+  EXPECT_EQ(count_stored_chunks(mesh, kVictim), kImageChunkCount);
+}
+
+TEST(UpdateCostTest, FieldWithoutAnUpdateSendsNoUpdateFrame) {
+  FaultScenario scenario(PowerMode::kLow, 4, 3);
+  scenario.duration = 120s;
+  FaultMesh mesh(scenario);
+  mesh.add_frame_tap([](NodeId, const Frame& frame) {
+    EXPECT_FALSE(frame.header.type == FrameType::kUpdate || is_frozen(frame.header.type));
+  });
+  mesh.expect_no_violation();
+}
+
+INSTANTIATE_FOR_POWER_MODES(UpdateTest);
+
+}  // namespace
+}  // namespace fieldmesh::harness
