@@ -8,7 +8,7 @@ select it deliver nothing until it is revoked, although honest paths exist. No m
 
 **Cause.** Adverts are authenticated hop by hop, and an insider holds valid keys.
 
-**Status: open.** Only the pump could vouch for a sequence number or a distance, with a signature or
+**Why it was hard.** Only the pump could vouch for a sequence number or a distance, with a signature or
 a hash chain in each advert. Devices have no signing key, and an insider could still advertise its true
 route and drop what it gets. A fix needs routing that follows end-to-end receipts, for which there was no time.
 A stolen pump's pacing requests slow only a pump that is overloaded, and are part of the same issue.
@@ -22,4 +22,6 @@ the first hop, so a fix needs source routes or receipts that each relay can veri
 **Not built.** Flooding the readings that draw no receipt needs no trust in any route. But a dead pump looks the same to its controllers, and would
 make each of its 3,333 nodes relay 111 readings a second. With 15 neighbours and 1 ms a frame, that is 1.8 times a channel.
 
-**Test.** `test_sinkhole_does_not_stop_honest_traffic`, an expected failure.
+**Test.** `test_sinkhole_does_not_stop_honest_traffic`.
+
+**Resolved** by [routes that follow delivery](route-checks.md). The test is no longer an expected failure, and the checks grant an insider no extension.

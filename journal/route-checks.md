@@ -1,0 +1,58 @@
+# Routes that follow delivery
+
+**Problem.** Ten unreported [sinkholes](insider-sinkhole.md) in a cell of 3,333 nodes let 3,481 of 11,070 readings through, and no check failed, because
+an insider suspended every deadline. The frame of a 200-byte reading has no spare byte, a relay cannot verify a receipt, and devices cannot sign.
+
+**Design.** [The manual](../docs/route-checks.md) has the rules. An origin salts its own path, and a relay asks the pump directly, with a
+key from the two device keys, whether its next hop delivers.
+
+## Options that were not built
+
+| Option | Why not |
+| --- | --- |
+| Hash chains for sequence numbers and costs | Each advert grows by 8 bytes or more, each node needs an authentic anchor for each pump, and a thief that advertises its true distance is untouched. |
+| A waypoint or source route | Two bytes name no path, relays have no routes to waypoints, and the captured region is tens of hops wide. |
+| A second gradient, which each node advertises only after its own receipt | It grows by one round trip per hop, needs a session with every pump that a node relays for, and is a second routing protocol to repair. |
+| Blame for lost downward packets, with the pump attesting what it sent | An origin can move its own reverse path with a packet that never reaches the pump, and so frame any relay. |
+
+## What was tried
+
+The test field has 1,000 nodes. Four thieves (sinkholes, framing) or eight (droppers) sit 1 to 4 hops from the pump, where they carry the
+most traffic. Each figure is one seed: the readings' p99 and maximum in seconds. Thieves at random sites were useless for
+tuning, because most of them relay nothing.
+
+| Step | Sinkholes | Drops readings | Selective sinkholes | Framing |
+| --- | --- | --- | --- | --- |
+| 1. Every relay checks at an origin's first timeout | 10, 33 | 15, 53 | 87, 167 | 156, 189 |
+| 2. Congested relays refuse checks; salt from the second timeout | 16, 31 | 33, 75 | 156, 173 | 119, 159 |
+| 3. Salt first, checks from the second timeout; large sequence jumps are retractions | 191, 206 | 20, 33 | 196, 208 | 44, 81 |
+| 4. Every node checks a jump of over 256 | 188, 209 | | 185, 198 | |
+| 5. Only nodes near the pump do | 9, 28 | | 114, 139 | |
+| 6. The thief's own flood removed (below) | | | 71, 124 | 1, 2 |
+| 7. A refuted advert counts as a loss, and does not delay samples | | | 16, 33 | |
+
+**Checks collapsed the cell.** In step 1, a late reply made each relay on the path check, flag its retry, and distrust its next hop: 179,000 requests and
+10,000 verdicts in 150 s. With twice the design load and no thief, the run did not end in five times its usual time. A refusal keeps checks out of the
+congested area, but any thief can forge one, which is why two refusals lead to a comparison. The larger gain came from trying a salt first: a burst
+of commands without any thief went from 2,897 requests to none.
+
+**A wrong guess: that a node could forget an inflated sequence number.** The pump was to skip at most 512 numbers, and a node that was further ahead was to
+drop its feasibility distance once it had lost the route. That never converged (steps 3 and 4, and 196 s without any jump check). A relay that serves a request prefers any newer
+number, so the inflated one travels to the pump's own neighbours, and a node that has forgotten it adopts it again from the next. The pump must follow. With only that
+changed, p99 was 23 s. [The patch](route-checks-sequence-reset.patch) has the router's part, and applies to 409087be. Checking each jump everywhere fails for a related reason: the pump's own
+jump then looks like an insider's to 1,000 nodes at once. So a pump now ignores numbers that it merely hears after its first minute, and only its near neighbours check jumps.
+
+**A wrong guess: that each timeout needs a new salt.** After a good salt, the next message that the old path had lost timed out too, and moved the origin
+back. The salt now stays if an answer came in between. With two equal paths, a random salt also picked the thief half of the time (47 s); the first salt now excludes the usual next hop.
+
+**Long routes.** On a strip of 440 nodes, spurious timeouts made 150 relays each check over 150 hops, which added 30% to all frames of seed 1513.
+An origin now ignores its first timeouts on a long route, and a long check takes more of the relay's budget.
+
+**The simulated thief flooded by accident.** It renumbers its firmware's frames, so no confirmation ever listed them, and the firmware repeated each packet without end: 516,000
+packets among 12 nodes, far beyond its stated fifth of the airtime. The old exemption hid that. It now translates confirmations. A deliberate flood has the same effect, and is not solved.
+
+## Not solved
+
+- A relay that poses as congested, when every other path leads back through its neighbour. Only a retraction would reveal the long way round, and in a real overload every relay of a chain would retract.
+- The relays before a selective dropper sample the same packets, so some distrust an honest next hop for a few minutes. A notice from the relay that has rerouted would prevent that, but a thief could send it too.
+- Eight selective droppers beside one pump make a few readings take 30 to 50 s each time that a salt or verdict expires.
