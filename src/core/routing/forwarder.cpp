@@ -19,6 +19,9 @@ constexpr Duration kSearchDelay = 300ms;
 constexpr Duration kDeadlockDelay = 3s;
 /// A queue of this airtime keeps the next hop awake at once: 2 frames on oqpsk-250k, 16 on gfsk-2m.
 constexpr Duration kBacklogAirtime = 16ms;
+/// The part of kRelayedCheckRate that a request must leave to those from nearer nodes.
+constexpr int kCheckReservePerHop = 3;
+constexpr int kMaxCheckReserve = 30;
 constexpr unsigned kNodeIdBits = 24;
 constexpr int kTurnCount = kFlowCount << kNodeIdBits;
 
@@ -162,8 +165,13 @@ void Forwarder::relay_packet(Packet& packet, const Neighbor& sender, const Neigh
 
 bool Forwarder::refuse_route_check(const Packet& packet) {
   const auto request = parse_route_check_request(packet.body);
-  if (!request || (!queue_.is_congested() && !links_.scheduler.is_saturated() &&
-                   check_budget_.try_consume_token(environment_.get_time()))) {
+  if (!request) return false;
+  // Of the relays that check one path, the nearest to the fault matters most.
+  const Instant now = environment_.get_time();
+  const int reserve = std::min(kCheckReservePerHop * packet.hop_count, kMaxCheckReserve);
+  if (!queue_.is_congested() && !links_.scheduler.is_saturated() &&
+      now >= check_budget_.get_available_time(reserve)) {
+    check_budget_.consume_token(now);
     return false;
   }
   Packet refusal = create_packet(PacketKind::kDownward, packet.origin,

@@ -12,7 +12,7 @@
 namespace fieldmesh {
 
 /// Route checks that a node relays. They take at most a quarter of a pump's capacity.
-inline constexpr RateLimit kRelayedCheckRate{24, 200ms};
+inline constexpr RateLimit kRelayedCheckRate{48, 200ms};
 
 class PacketInspector {
  public:

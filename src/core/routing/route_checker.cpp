@@ -34,6 +34,7 @@ constexpr std::ptrdiff_t kMaxUnconfirmedCount = 2;
 /// A check of a longer route takes more of the budget, up to 10 minutes.
 constexpr Cost kFullRateCost = 24 * kUnitCost;
 constexpr int kMaxCheckTokenCount = 60;
+constexpr int kMaxCheckDelayFactor = 3;
 constexpr std::uint8_t kLossWeight = 2;
 constexpr std::uint8_t kLossyScore = 2 * kLossWeight;
 /// The honest relays before a dropping one fail a check or two, until its predecessor avoids it.
@@ -178,7 +179,8 @@ void RouteChecker::transmit_next(Instant now) {
   if (first_hop == nullptr) return skip_check(entry);
   if (entry.timeout_at == kNever) {
     entry.nonce = environment_.entropy.generate_array<RouteCheckNonce>();
-    entry.timeout_at = now + get_check_timeout(entry);
+    // A neighbour that keeps its radio busy takes long to accept the requests.
+    entry.timeout_at = now + kMaxCheckDelayFactor * get_check_timeout(entry);
     entry.request_count = 0;
     entry.has_retracted = false;
     entry.is_sample_overdue = now >= entry.sampled_at + get_check_timeout(entry);
@@ -222,6 +224,8 @@ void RouteChecker::handle_transmit_result(Neighbor* neighbor, const TransmitResu
     entry.send_at = neighbor != nullptr ? neighbor->quality.get_retry_time() : now;
   } else if (++entry.request_count < kRequestsPerCheck) {
     entry.send_at = now + get_check_timeout(entry) / kRequestsPerCheck;
+  } else {
+    entry.timeout_at = now + get_check_timeout(entry) / kRequestsPerCheck;
   }
 }
 

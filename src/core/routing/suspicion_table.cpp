@@ -61,7 +61,11 @@ bool SuspicionTable::is_implausible(const Neighbor& sender, const RouteAdvert& a
   if (route == nullptr) return false;
   const bool is_needed = !route->is_reachable() || route->next_hop == sender.index;
   if (is_needed && advert.cost > kMaxBlockingCheckCost) return false;
-  const int cost = advert.cost + routes_.get_link_cost(sender.index);
+  // A weak link must not hide a neighbour's sudden claim, because the link may improve.
+  const int link_cost = routes_.get_link_cost(sender.index);
+  const bool has_fallen =
+      advert.cost < (routes_.get_cost_via(*route, sender.index) - link_cost) * 3 / 4;
+  const int cost = advert.cost + (has_fallen ? kUnitCost : link_cost);
   return cost + kMinCostGain < baselines.get_baseline(*route) * 3 / 4 ||
          (advert.cost <= kMaxSequenceCheckCost &&
           baselines.is_implausible(*route, advert.distance.get_sequence()));
