@@ -7,7 +7,7 @@ namespace {
 constexpr Cost kMinCostGain = kUnitCost * 3 / 4;
 /// A sinkhole beside the pump needs no false cost, so sequence numbers are checked there. If all
 /// nodes checked them, each jump of the pump would cause thousands of checks.
-constexpr Cost kMaxSequenceCheckCost = 5 * kUnitCost / 2;
+constexpr Cost kNearPumpCost = 5 * kUnitCost / 2;
 /// A true shortcut reaches each further node only after its check. Beyond this cost, that would
 /// take too long for a node that has no other route.
 constexpr Cost kMaxBlockingCheckCost = 8 * kUnitCost;
@@ -67,7 +67,7 @@ bool SuspicionTable::is_implausible(const Neighbor& sender, const RouteAdvert& a
       advert.cost < (routes_.get_cost_via(*route, sender.index) - link_cost) * 3 / 4;
   const int cost = advert.cost + (has_fallen ? kUnitCost : link_cost);
   return cost + kMinCostGain < baselines.get_baseline(*route) * 3 / 4 ||
-         (advert.cost <= kMaxSequenceCheckCost &&
+         (advert.cost <= kNearPumpCost &&
           baselines.is_implausible(*route, advert.distance.get_sequence()));
 }
 
@@ -77,10 +77,12 @@ bool SuspicionTable::is_new_candidate(const Neighbor& sender, const RouteAdvert&
   const int link_cost = routes_.get_link_cost(sender.index);
   const Cost baseline = baselines.get_baseline(*route);
   const int rank = advert.distance.get_rank();
-  if (baseline == 0 || rank + link_cost >= baseline + kUnitCost) return false;
+  if (baseline == 0 || advert.cost > kNearPumpCost || rank + link_cost >= baseline + kUnitCost)
+    return false;
+  // Further from the pump, ranks change too often to ask, and only a large lie is implausible.
   // A rank is a lower bound of the cost, and only a false one can close a loop.
   const int known_rank = routes_.get_advertised_distance(*route, sender.index).get_rank();
-  return rank + kMinCostGain < known_rank - known_rank / 32;
+  return rank + kMinCostGain < known_rank;
 }
 
 bool SuspicionTable::accept_beacon_advert(const Neighbor& sender, const RouteAdvert& advert) {
