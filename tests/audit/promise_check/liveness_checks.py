@@ -79,7 +79,6 @@ def compute_deadline(history: History, send: Event) -> float:
     conditions = Conditions()
     deadline_s: float = send["t"] + DELIVERY_DEADLINE_S
     deadline_s = max(deadline_s, history.events[0]["t"] + RECONNECTION_EXTENSION_S)
-    insiders: set[int] = set()
     ends = send["node"], send["destination"]
     is_blocked = False
     for fault in history.by_type["fault"]:
@@ -87,10 +86,6 @@ def compute_deadline(history: History, send: Event) -> float:
             break
         conditions.apply_fault(fault)
         action, nodes = fault["action"], set(fault["nodes"])
-        if fault.get("attacks"):
-            insiders |= nodes
-        elif action == "revoke":
-            insiders -= nodes
         if "pump_id" in fault:
             previous_ends, ends = ends, (ends[0], history.list_destinations(send, fault["t"])[-1])
             is_blocked |= ends != previous_ends
@@ -99,7 +94,7 @@ def compute_deadline(history: History, send: Event) -> float:
         elif action not in ("snapshot", "rotate"):
             extension_s = DELIVERY_DEADLINE_S if action == "revoke" else FAULT_EXTENSION_S
             deadline_s = max(deadline_s, fault["t"] + extension_s)
-        is_blocked = bool(insiders) or not conditions.are_connected(*ends)
+        is_blocked = not conditions.are_connected(*ends)
         is_blocked |= conditions.is_overloaded or ends[1] in conditions.inbox_full
     return math.inf if is_blocked else deadline_s
 
