@@ -13,6 +13,9 @@ struct IdleHost final : NetworkClient, Observer, SilentStatusExchange, PacketIns
   void inspect_departure(Packet& /*packet*/, const Neighbor& /*next_hop*/) override {}
   bool is_segment_early(ByteView /*segment*/) const override { return false; }
   void handle_segment(NodeId /*origin*/, ByteView /*segment*/) override {}
+  bool merge_segment(NodeId /*destination*/, ByteBuffer<kMaxSegmentBytes>& /*segment*/) override {
+    return false;
+  }
   void handle_receipt(NodeId /*origin*/, const Receipt& /*receipt*/) override {}
   void handle_state_change() override {}
 };
