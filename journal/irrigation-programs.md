@@ -54,3 +54,13 @@ last message, and otherwise renames that backup out of the rotation.
 Readings of 3,333 controllers interleave, so a week of one controller is 20,160 rows on as many pages. A table of decoded aggregates would be exact, but must be rebuilt whenever a
 codec changes. The series instead walks the index by source, which holds the cursors, and loads 1,000 evenly spaced rows. It can miss a spike, and says `sampled`.
 [docs/codecs.md](../docs/codecs.md#speed) has the times.
+
+## A wrong clock
+
+Keying a run by its local start prevents repeats, and first also prevented real runs: a clock that was three days ahead for a moment recorded three nights as missed. A run that is
+dated in the future and has opened nothing is now deleted. A host that starts in 1970 would have watered at an arbitrary hour, so no run starts before 2020.
+
+## The check under kills
+
+`pytest -s tests/blackbox/benchmark_irrigation.py -k kills` runs three steps on 3 pumps and 120 controllers, with 10% loss and a limit of 8. It kills an open controller, the busiest relay and a pump.
+The controllers' logs showed at most 7 valves open on each pump and none outside its batch; 119 were `watered` and the killed one `partial`. The export's 121 rows matched the logs.
