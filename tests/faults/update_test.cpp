@@ -127,9 +127,60 @@ TEST_P(UpdateTest, RevokedNodeGetsNothing) {
   EXPECT_EQ(count_stored_chunks(mesh, kRevoked), 0U);
 }
 
+// Nodes in the field have these formats for ever, so this test must never change. It uses the
+// definitions in docs/updates.md instead of the product's encoders.
+TEST(FrozenFormatTest, FramesOnTheAirMatchTheirDefinition) {
+  FaultScenario scenario = create_update_scenario(PowerMode::kAlwaysOn, 2, 1);
+  FaultMesh mesh(scenario);
+  split_protocol_versions(mesh, NodeId{2});
+  std::map<std::string, std::vector<ByteVector>> frames;
+  mesh.simulation.get_medium().add_tap([&](const radio::Transmission& transmission) {
+    const ByteView bytes = transmission.bytes;
+    if (bytes[0] >= 0x20) return;
+    frames[encode_hex(bytes.first(bytes[0] == 1 ? 6 : 9))].emplace_back(bytes.begin(), bytes.end());
+  });
+  mesh.simulation.run_until(100s);
+
+  const UpdateManifest& manifest = mesh.run->get_steps().front().update.manifest;
+  const std::string revision = "00000001" + encode_hex(ByteView(manifest.first_hash).first(4));
+  EXPECT_EQ(encode_hex(frames.at("010000010000").back()),
+            "010000010000" + ("0101" + std::string(20, '0')) + revision + "013c");
+
+  const Identity& pump = mesh.simulation.get_node(kPump).get_identity();
+  const Identity& controller = mesh.simulation.get_node(NodeId{2}).get_identity();
+  const ByteView hello = frames.at("100000020000010000").front();
+  const ByteView reply = frames.at("110000010000020000").front();
+  ASSERT_EQ(hello.size(), 9U + 101 + 16);
+  EXPECT_EQ(encode_hex(hello.subspan(9, 37)),
+            "0100000201" + encode_hex(controller.certificate.public_key));
+  HostCrypto crypto;
+  const auto key = take_prefix<SymmetricKey>(crypto.compute_prf(
+      crypto.compute_shared_secret(pump.private_key, controller.certificate.public_key).value(),
+      {to_bytes("fieldmesh update session:"), pump.root_key, hello.last(16), reply.last(16)}));
+  std::set<std::string> messages;
+  for (const ByteView frame : frames.at("120000010000020000")) {
+    AeadNonce nonce{0, 0, 0, 0, 0, 0, 0, 0, 1};
+    std::ranges::copy(frame.subspan(9, 4), nonce.begin() + 9);
+    ByteVector message(frame.size() - 21);
+    if (crypto.open_aead(key, nonce, frame.first(13), frame.subspan(13), message))
+      messages.insert(encode_hex(message));
+  }
+
+  const std::string fields = "01010000000100010000" + encode_hex(manifest.first_hash) +
+                             encode_hex(to_bytes("scenario")) + std::string(52, '0');
+  EXPECT_THAT(messages, testing::Contains("02" + fields + encode_hex(manifest.signature)));
+  const std::string signed_text = encode_hex(to_bytes("fieldmesh update image:")) + fields;
+  EXPECT_TRUE(
+      crypto.verify_signature(pump.root_key, decode_hex(signed_text).value(), manifest.signature));
+  const auto chunk_message = messages.lower_bound("040000");
+  ASSERT_NE(chunk_message, messages.end());
+  const Digest hash = crypto.compute_hash({to_bytes("fieldmesh update chunk:"), Bytes<6>{0, 0, 0, 1},
+                                           decode_hex(chunk_message->substr(6)).value()});
+  EXPECT_EQ(take_prefix<ChunkHash>(hash), manifest.first_hash);
+}
+
 TEST(UpdateAttackTest, InsiderDoesNotStopAnImage) {
   FaultScenario scenario = create_update_scenario(PowerMode::kLow, 4, 3);
-  scenario.traffic = {.reading_interval = 0s, .commands_per_s = 0};
   scenario.add_event(-10s, Action::kSteal, {NodeId{6}}).attacks = {Attack::kForgeUpdate};
   FaultMesh mesh(scenario);
   EXPECT_LT(expect_all_staged(mesh, 10).at("staged_s").at("max"), 90);

@@ -10,11 +10,16 @@ DEFAULT_DIRECTORY = Path(__file__).resolve().parents[2] / "build/firmware/bin"
 
 
 @pytest.fixture(scope="session")
-def run_image():
+def image_directory():
+    return Path(os.environ.get("FIELDMESH_FIRMWARE_DIR", DEFAULT_DIRECTORY))
+
+
+@pytest.fixture(scope="session")
+def run_image(image_directory):
     """Returns the fields of each output line of the image called `name`."""
 
     def run_emulator(name):
-        image = Path(os.environ.get("FIELDMESH_FIRMWARE_DIR", DEFAULT_DIRECTORY)) / f"{name}.elf"
+        image = image_directory / f"{name}.elf"
         result = subprocess.run(
             ["qemu-system-arm", "-machine", "mps2-an386", "-nodefaults", "-display", "none"]
             + ["-semihosting", "-icount", "shift=7,sleep=off", "-kernel", image],

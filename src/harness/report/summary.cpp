@@ -112,13 +112,14 @@ std::string format_summary(const Json& report) {
     lines.push_back(fmt::format("and {} more rotations", rotations.size() - kMaxRotationLineCount));
   }
   for (const Json& update : report.at("updates")) {
+    const Json& charge = update.at("charge_mc_per_node");
     lines.push_back(fmt::format(
         "update of {} KiB at {} s: staged on {} of {} controllers, p50 {:.1f} s, max {:.1f} s; "
-        "{:.1f} mC per node",
+        "{} mC per node",
         get_number(update, "/size_kib"), get_number(update, "/at_s"),
         get_number(update, "/staged_count"), get_number(update, "/eligible_count"),
         get_number(update, "/staged_s/p50"), get_number(update, "/staged_s/max"),
-        get_number(update, "/charge_mc_per_node")));
+        charge.is_null() ? "unknown" : fmt::format("{:.1f}", charge.get<double>())));
   }
   lines.push_back(format_traffic(report, "readings"));
   lines.push_back(format_traffic(report, "commands"));

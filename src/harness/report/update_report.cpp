@@ -9,6 +9,7 @@ namespace fieldmesh::harness {
 namespace {
 
 constexpr Duration kUpdateBaselineDuration = 30s;
+constexpr Duration kMinUpdateBaselineDuration = 5s;
 /// The last nodes to store an image go on to offer it.
 constexpr Duration kUpdateTailDuration = 10s;
 
@@ -52,6 +53,25 @@ Json describe_node_charges(const Evidence& evidence, std::span<const NodeUsage> 
   return summarize_distribution(std::move(charges));
 }
 
+/// The cold start inflates the rate before an early event, so the rate afterwards counts too.
+/// Returns null if the traffic lasts long enough on neither side of `interval`.
+Json describe_mean_charge(const Evidence& evidence, const Measurements& measurements,
+                          std::size_t node_count, TimeInterval interval) {
+  const ScenarioTime traffic_end =
+      std::min<ScenarioTime>(evidence.run.get_scenario().duration, evidence.end_time);
+  const ScenarioTime from = std::max(interval.from - kUpdateBaselineDuration, ScenarioTime{});
+  std::optional<double> charge;
+  for (const TimeInterval baseline :
+       {TimeInterval{from, interval.from}, TimeInterval{interval.until, traffic_end}}) {
+    if (baseline.until - baseline.from < kMinUpdateBaselineDuration) continue;
+    charge = std::max(
+        charge.value_or(0),
+        measure_rotation_cost(measurements.radio_samples, baseline, interval).charge_millicoulombs);
+  }
+  if (!charge || node_count == 0) return nullptr;
+  return round_to_digits(*charge / static_cast<double>(node_count), 3);
+}
+
 Json describe_update(const Evidence& evidence, const Measurements& measurements, const Step& step) {
   std::vector<ScenarioTime> staged_times(evidence.field.get_node_count(), kMaxTime);
   for (const auto& [node, serial, time] : measurements.stored_images) {
@@ -69,17 +89,6 @@ Json describe_update(const Evidence& evidence, const Measurements& measurements,
   }
   const TimeInterval interval{step.time,
                               std::min(last_time + kUpdateTailDuration, evidence.end_time)};
-  // The cold start inflates the rate before an early event, so the rate afterwards counts too.
-  const auto measure_charge = [&](TimeInterval baseline) {
-    return baseline.until - baseline.from < kUpdateBaselineDuration
-               ? 0.0
-               : measure_rotation_cost(measurements.radio_samples, baseline, interval)
-                     .charge_millicoulombs;
-  };
-  const ScenarioTime traffic_end =
-      std::min<ScenarioTime>(evidence.run.get_scenario().duration, evidence.end_time);
-  const double charge = std::max(measure_charge({step.time - kUpdateBaselineDuration, step.time}),
-                                 measure_charge({interval.until, traffic_end}));
   const auto last_node =
       std::ranges::max_element(nodes, {}, [&](NodeIndex node) { return staged_times[node]; });
   return {
@@ -89,8 +98,7 @@ Json describe_update(const Evidence& evidence, const Measurements& measurements,
       {"staged_count", staged_count},
       {"last_node", last_node != nodes.end() ? Json(evidence.field.get_id(*last_node)) : Json()},
       {"staged_s", summarize_distribution(std::move(staged_s))},
-      {"charge_mc_per_node",
-       round_to_digits(charge / static_cast<double>(std::max<std::size_t>(nodes.size(), 1)), 3)},
+      {"charge_mc_per_node", describe_mean_charge(evidence, measurements, nodes.size(), interval)},
       {"node_charge_mc", describe_node_charges(evidence, measurements.usage, nodes, interval)}};
 }
 

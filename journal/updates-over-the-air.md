@@ -1,0 +1,46 @@
+# Updates over the air
+
+Every release had changed the radio protocol, and each upgrade meant a visit to every controller. The goal was 320 KiB on 40,000 nodes in
+10 minutes for 200 mC each, with readings flowing, and a path that survives later protocol changes.
+
+## The floor
+
+Calculated from the model, for 1,576 chunks: erasing 25 mC, writing 12, the receiver's CPU 7, receiving 14, and sending one copy 37 with its CPU.
+That is 95 mC, and the flash and the CPU take 40% of it. A chunk occupies the CPU for 3.7 ms and the air for 1 ms, so the receive queue of 8 frames
+limits a burst, and the radio does not.
+
+## Choices
+
+Only the chosen designs were built. The other rows are estimates.
+
+| Question | Chosen | Set aside |
+| --- | --- | --- |
+| Transport | Unicast bursts that the receiver asks for | Broadcast, as in Deluge, would save about 25 mC of sending. It needs a wake strobe or awake receivers for each burst, repair rounds for 15 receivers with bursty loss, and a group key that a stolen node has. |
+| Authenticity | A hash chain with 16 bytes in each chunk (7%). Each chunk is verified before it is written, with no buffer. | A Merkle tree or hashes by page need 4 KiB of RAM or store unverified data. They allow any order, which a unicast does not need. |
+| Frozen part | The messages, and one extra session type that carries them | Freezing the link handshake would freeze the statuses and epochs in it. Using only the frozen session would put every transfer behind unauthenticated adverts and a handshake budget that a thief can empty. |
+| Discovery within a version | A unicast offer to each neighbour: authenticated, acknowledged, and silent in a field without updates | A Trickle broadcast costs every node for ever, and a thief can forge it. |
+| Slots | Two in the external flash, and a copy into the program flash | A swap needs a journal of its progress. A copy can be repeated from the start. |
+| Serial | The seconds since 2025 | A counter in the authority's file repeats after a restore, and a node that is behind would accept the repeated one. |
+| Compression, deltas | None | The goal's image is incompressible, and a real one meets it uncompressed. A decoder would be frozen into the bootloader, which has 2 KiB left. |
+
+An activation is a second object of the same protocol, because the ids of a block do not fit in one frame. An image confirms itself when any node
+answers it. A route to the pump would be a stronger test, but the first node with a new protocol has none, and would always revert.
+
+## What went wrong
+
+All on a strip of 1,000 nodes and 40 hops, with one pump, unless stated. The simulator's update flash starts full of old data, so every page is erased.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| The slowest node took 357 s, and the 99th percentile 268 s | Probably a node whose sources were all busy; not traced | An urgent request may be the third or fourth client. A burst that fails halfway is continued. |
+| One node in a thousand never finished | A stall was counted in requests. On a weak link, retries 75 ms apart made it one within 2 s. | Stalls are measured in time. |
+| The same, at a node with one neighbour | Its polls while that neighbour was itself waiting used up its budget at the source. | A status costs a quarter of a burst, and the budget is five images. |
+| A chain of 16 stopped for 7 s | Two lost answers removed the only candidate before the manifest had arrived. | Only a status or a bad part removes a candidate. |
+| A transfer did not continue after its source had changed its protocol | A node serves once it is reconciled, and without a neighbour of its own version it never is. | It serves 12 s after its boot at the latest. |
+| The same after a restart | The node took an advert from a neighbour with a stale session for a hint, and answered on the dead link. | An advert always leads to the frozen session. |
+| A stalled node ignored the offer of its returned source for a minute | The round robin gave the turn to a neighbour that had nothing. | A stalled fetch prefers candidates. |
+
+The drain test first passed no limit, because a thief among eight neighbours asks each too rarely to use up its budget. With one neighbour, the
+victim falls from over 2,000 frames in 300 s to under 300.
+
+RESULTS
