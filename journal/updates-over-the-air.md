@@ -21,7 +21,7 @@ Only the chosen designs were built. The other rows are estimates.
 | Discovery within a version | A unicast offer to each neighbour: authenticated, acknowledged, and silent in a field without updates | A Trickle broadcast costs every node for ever, and a thief can forge it. |
 | Slots | Two in the external flash, and a copy into the program flash | A swap needs a journal of its progress. A copy can be repeated from the start. |
 | Serial | The seconds since 2025 | A counter in the authority's file repeats after a restore, and a node that is behind would accept the repeated one. |
-| Compression, deltas | None | The goal's image is incompressible, and a real one meets it uncompressed. A decoder would be frozen into the bootloader, which has 2 KiB left. |
+| Compression, deltas | None | The goal's image is incompressible, and a real one meets it uncompressed. A decoder would be frozen into the bootloader, which has 1 KiB left. |
 
 An activation is a second object of the same protocol, because the ids of a block do not fit in one frame. An image confirms itself when any node
 answers it. A route to the pump would be a stronger test, but the first node with a new protocol has none, and would always revert.
@@ -43,4 +43,14 @@ All on a strip of 1,000 nodes and 40 hops, with one pump, unless stated. The sim
 The drain test first passed no limit, because a thief among eight neighbours asks each too rarely to use up its budget. With one neighbour, the
 victim falls from over 2,000 frames in 300 s to under 300.
 
-RESULTS
+## Results
+
+320 KiB at the full reading load, seed 1. The charge of single nodes includes a rotation and the shifts of the relays' load, so its tail is an upper bound.
+
+| Field | Staged: median, last | Charge: mean, p99, most | Reading p99 | Rotation |
+| --- | --- | --- | --- | --- |
+| 4,000 nodes, 2 pumps, 110 hops | 273 s, 368 s | 151, 272, 546 mC | 2.2 s | 1.6 s |
+
+On the strip of 1,000 nodes, the reading p99 rose from 0.83 s to 1.2 s during an update. The mean charge is 1.6 times the floor, and a node that serves two
+others exceeds 200 mC. A field that has never had an update sends no update frame. One that holds an image sends an advert an hour, by calculation 0.0007 mA.
+The controller's image grew by about 17 KiB of code and 1 KiB of RAM.

@@ -174,8 +174,9 @@ TEST(FrozenFormatTest, FramesOnTheAirMatchTheirDefinition) {
       crypto.verify_signature(pump.root_key, decode_hex(signed_text).value(), manifest.signature));
   const auto chunk_message = messages.lower_bound("040000");
   ASSERT_NE(chunk_message, messages.end());
-  const Digest hash = crypto.compute_hash({to_bytes("fieldmesh update chunk:"), Bytes<6>{0, 0, 0, 1},
-                                           decode_hex(chunk_message->substr(6)).value()});
+  const Digest hash =
+      crypto.compute_hash({to_bytes("fieldmesh update chunk:"), Bytes<6>{0, 0, 0, 1},
+                           decode_hex(chunk_message->substr(6)).value()});
   EXPECT_EQ(take_prefix<ChunkHash>(hash), manifest.first_hash);
 }
 

@@ -14,7 +14,7 @@ add_test_image(coprocessor_pair scripted_radio.cpp)
 
 # The measured controllers need a pump, which uses exceptions.
 file(GLOB pump_sources CONFIGURE_DEPENDS ${source_root}/pump/*.cpp)
-add_library(pump STATIC ${pump_sources})
+add_library(pump STATIC ${pump_sources} ${source_root}/crypto/device_signature.cpp)
 target_link_libraries(pump PRIVATE firmware)
 target_compile_options(pump PRIVATE -w -fno-rtti)
 

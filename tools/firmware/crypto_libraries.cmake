@@ -6,6 +6,7 @@ execute_process(COMMAND ${CMAKE_CURRENT_LIST_DIR}/fetch_sources.sh ${library_roo
 
 set(sodium_root ${library_root}/libsodium/src/libsodium)
 set(sodium_sources
+    crypto_core/ed25519/core_ed25519.c
     crypto_core/ed25519/ref10/ed25519_ref10.c
     crypto_generichash/blake2b/ref/blake2b-compress-ref.c
     crypto_generichash/blake2b/ref/blake2b-ref.c
@@ -15,6 +16,7 @@ set(sodium_sources
     crypto_scalarmult/crypto_scalarmult.c
     crypto_scalarmult/curve25519/ref10/x25519_ref10.c
     crypto_scalarmult/curve25519/scalarmult_curve25519.c
+    crypto_scalarmult/ed25519/ref10/scalarmult_ed25519_ref10.c
     crypto_sign/crypto_sign.c
     crypto_sign/ed25519/ref10/keypair.c
     crypto_sign/ed25519/ref10/open.c
