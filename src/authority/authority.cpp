@@ -57,10 +57,11 @@ PublicKey Authority::derive_public_key(NodeId id) const {
 }
 
 void Authority::set_pump_sites(std::span<const Site> sites) {
-  PumpKeys pumps;
+  SealReceivers pumps;
   for (const Site& site : sites) {
     if (site.role == Role::kPump && !site.is_spare)
-      pumps[site.id] = site.public_key ? *site.public_key : derive_public_key(site.id);
+      pumps[site.id] = {site.public_key ? *site.public_key : derive_public_key(site.id),
+                        site.position};
   }
   set_pumps(std::move(pumps));
 }

@@ -49,7 +49,7 @@ class Authority final : private RootSigner {
   PublicKey derive_public_key(NodeId id) const;
 
   /// Later orders seal their final key for some of `pumps`. Without a pump they name no final key.
-  void set_pumps(PumpKeys pumps) { final_key_issuer_.set_pumps(std::move(pumps)); }
+  void set_pumps(SealReceivers pumps) { final_key_issuer_.set_pumps(std::move(pumps)); }
   /// The same for the pumps in `sites` that are not spares.
   void set_pump_sites(std::span<const Site> sites);
   /// Returns the final key of the ledger's state.

@@ -2,6 +2,9 @@
 
 #include <sodium.h>
 
+#include <cmath>
+#include <limits>
+
 #include "core/epoch/key_wrap.h"
 #include "core/wire/codec.h"
 
@@ -22,6 +25,39 @@ StateDigest compute_ledger_digest(Crypto& crypto, const OrderLedger& ledger) {
   ids.reserve(ledger.get_revoked_ids().size());
   for (const NodeId id : ledger.get_revoked_ids()) ids.push_back(encode_node_id(id));
   return compute_state_digest(crypto, state, ids);
+}
+
+/// The directions of a field's corners.
+constexpr std::array<SitePosition, 4> kDiagonals{{{-1, -1}, {1, 1}, {-1, 1}, {1, -1}}};
+
+/// Returns `count` indexes of `positions`, so that no part of the field is far from one of them:
+/// `first_index`, the four corners if `count` allows, and then each time the farthest position. A
+/// hand-over in a corner waits longest, because the key has to come back to it.
+std::vector<std::size_t> select_spread_indexes(std::span<const SitePosition> positions,
+                                               std::size_t first_index, std::size_t count) {
+  std::vector<std::size_t> indexes;
+  std::vector<double> distances_m(positions.size(), std::numeric_limits<double>::infinity());
+  const auto select_index = [&](std::size_t selected_index) {
+    if (std::ranges::count(indexes, selected_index) != 0) return;
+    indexes.push_back(selected_index);
+    const auto [x_m, y_m] = positions[selected_index];
+    for (std::size_t index = 0; index < positions.size(); ++index) {
+      distances_m[index] = std::min(
+          distances_m[index], std::hypot(positions[index].x_m - x_m, positions[index].y_m - y_m));
+    }
+    distances_m[selected_index] = -1;  // Below that of another pump at the same position.
+  };
+  select_index(first_index);
+  for (const SitePosition& diagonal :
+       std::span(kDiagonals).first(count > kDiagonals.size() ? kDiagonals.size() : 0)) {
+    const auto project_position = [&](const SitePosition& position) {
+      return position.x_m * diagonal.x_m + position.y_m * diagonal.y_m;
+    };
+    select_index(std::ranges::max_element(positions, {}, project_position) - positions.begin());
+  }
+  while (indexes.size() < count)
+    select_index(std::ranges::max_element(distances_m) - distances_m.begin());
+  return indexes;
 }
 
 }  // namespace
@@ -49,7 +85,7 @@ std::vector<KeySeal> FinalKeyIssuer::seal_key(Crypto& crypto, const OrderLedger&
                                               std::size_t max_count) const {
   std::vector<KeySeal> seals;
   for (const NodeId id : select_pumps(ledger, max_count)) {
-    if (const auto secret = crypto.compute_shared_secret(agreement_key_, pumps_.at(id)))
+    if (const auto secret = crypto.compute_shared_secret(agreement_key_, pumps_.at(id).public_key))
       seals.push_back(seal_final_key(crypto, *secret, final_key.state_digest, final_key.key));
   }
   return seals;
@@ -58,7 +94,7 @@ std::vector<KeySeal> FinalKeyIssuer::seal_key(Crypto& crypto, const OrderLedger&
 std::vector<NodeId> FinalKeyIssuer::select_pumps(const OrderLedger& ledger,
                                                  std::size_t max_count) const {
   std::vector<NodeId> candidates;
-  for (const auto& [id, public_key] : pumps_) {
+  for (const auto& [id, receiver] : pumps_) {
     if (!ledger.get_revoked_ids().contains(id)) candidates.push_back(id);
   }
   // A pump that has passed on all of its controllers has probably failed.
@@ -66,13 +102,20 @@ std::vector<NodeId> FinalKeyIssuer::select_pumps(const OrderLedger& ledger,
   if (candidates.size() > max_count && !std::ranges::all_of(candidates, is_moved))
     std::erase_if(candidates, is_moved);
   if (candidates.size() <= max_count) return candidates;
-  // Consecutive ids are often close together, so the selection takes even steps. It starts at
-  // another pump in each epoch, so a further order gets past pumps that are all down.
+  // Consecutive ids are often close together, so their sequence stands in for unknown positions.
+  const bool has_positions = std::ranges::all_of(
+      candidates, [this](NodeId id) { return pumps_.at(id).position.has_value(); });
+  std::vector<SitePosition> positions;
+  for (const NodeId id : candidates) {
+    const SitePosition sequence_position{.x_m = static_cast<double>(positions.size())};
+    positions.push_back(has_positions ? pumps_.at(id).position.value_or(sequence_position)
+                                      : sequence_position);
+  }
+  // Each epoch starts at another pump, so a further order gets past pumps that are all down.
+  const std::size_t first_index = to_underlying(ledger.get_epoch()) % candidates.size();
   std::vector<NodeId> selected;
-  const std::size_t first_index = to_underlying(ledger.get_epoch());
-  for (std::size_t index = 0; index < max_count; ++index)
-    selected.push_back(
-        candidates[(first_index + index * candidates.size() / max_count) % candidates.size()]);
+  for (const std::size_t index : select_spread_indexes(positions, first_index, max_count))
+    selected.push_back(candidates[index]);
   return selected;
 }
 

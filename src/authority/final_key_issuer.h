@@ -5,11 +5,17 @@
 
 #include "authority/order_ledger.h"
 #include "core/epoch/final_key.h"
+#include "host/site.h"
 
 namespace fieldmesh {
 
-/// The public key of each pump in service.
-using PumpKeys = std::map<NodeId, PublicKey>;
+struct SealReceiver {
+  PublicKey public_key{};
+  std::optional<SitePosition> position;
+};
+
+/// The pumps in service.
+using SealReceivers = std::map<NodeId, SealReceiver>;
 
 struct FinalKey {
   StateDigest state_digest{};
@@ -20,7 +26,7 @@ class FinalKeyIssuer {
  public:
   FinalKeyIssuer(Crypto& crypto, const Secret<32>& root_secret, const Secret<64>& signing_key);
 
-  void set_pumps(PumpKeys pumps) { pumps_ = std::move(pumps); }
+  void set_pumps(SealReceivers pumps) { pumps_ = std::move(pumps); }
   bool has_pumps() const { return !pumps_.empty(); }
 
   /// The key depends only on the root secret and the state, so copies of an authority agree on it.
@@ -34,7 +40,7 @@ class FinalKeyIssuer {
 
   Secret<32> seed_;
   PrivateKey agreement_key_;  // The X25519 form of the signing key.
-  PumpKeys pumps_;
+  SealReceivers pumps_;
 };
 
 }  // namespace fieldmesh

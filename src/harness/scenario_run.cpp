@@ -26,6 +26,17 @@ StandbyMap choose_field_standbys(const Field& field) {
   return choose_standbys(positions);
 }
 
+SealReceivers list_seal_receivers(const ScenarioRun& run) {
+  SealReceivers pumps;
+  for (NodeIndex index = 0; index < run.get_field().get_node_count(); ++index) {
+    const FieldNode& node = run.get_field().get_node(index);
+    if (!node.is_pump()) continue;
+    pumps[node.id] = {run.issue_identity(index).certificate.public_key,
+                      SitePosition{node.position.x_m, node.position.y_m}};
+  }
+  return pumps;
+}
+
 Result<> check_message_count(const Scenario& scenario) {
   const TrafficSettings& traffic = scenario.traffic;
   const double rate = traffic.commands_per_s * double(scenario.field.pump_count) +
@@ -52,12 +63,7 @@ Result<std::unique_ptr<ScenarioRun>> ScenarioRun::create(Scenario scenario) {
   if (scenario.neighbor_network) FIELDMESH_TRY(check_neighbor_network(scenario));
   FIELDMESH_TRY_ASSIGN(std::vector<FieldNode> nodes, generate_layout(scenario));
   std::unique_ptr<ScenarioRun> run(new ScenarioRun(std::move(scenario), std::move(nodes)));
-  PumpKeys pumps;
-  for (NodeIndex node = 0; node < run->field_.get_node_count(); ++node) {
-    if (run->field_.is_pump(node))
-      pumps[run->field_.get_id(node)] = run->issue_identity(node).certificate.public_key;
-  }
-  run->authority_.set_pumps(std::move(pumps));
+  run->authority_.set_pumps(list_seal_receivers(*run));
   FIELDMESH_TRY_ASSIGN(run->past_,
                        PastRevocations::create(run->scenario_, run->field_, run->authority_));
   run->resolver_ = std::make_unique<StepResolver>(run->field_, run->authority_);

@@ -1,5 +1,5 @@
 // The seals of signed orders against a node's real order log.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "authority/authority.h"
 #include "core/epoch/revocation_log.h"
@@ -54,15 +54,29 @@ TEST_F(FinalKeyIssuerTest, RevokedPumpGetsNoSeal) {
 
 TEST_F(FinalKeyIssuerTest, OrderOfOneIdStaysOneChunkWithTheMostPumps) {
   add_pumps(kMaxPumpCount);
-  NodeIdSet sealed_ids;
   for (const NodeId id : make_ids(1000, 20)) {
     const Result<SignedOrder> order = authority.sign_revocation(std::array{id});
     EXPECT_EQ(parse_order(order.value().bytes).value().chunk_count, 1U);
     const std::vector<NodeId> ids = list_sealed_pumps(order);
     EXPECT_EQ(ids.size(), OrderLayout::kMaxSealCount);
+  }
+}
+
+TEST_F(FinalKeyIssuerTest, SealsGoToEachCornerOfTheFieldAndInTurnToEveryPump) {
+  add_pumps(12);
+  for (std::size_t index = 0; index < pumps.size(); ++index) {
+    const std::size_t row = index / 4;
+    pumps[index].position = {6000.0 * static_cast<double>(index % 4),
+                             8000.0 * static_cast<double>(row)};
+  }
+  authority.set_pump_sites(pumps);
+  NodeIdSet sealed_ids;
+  for (std::size_t order_count = 0; order_count < pumps.size(); ++order_count) {
+    const std::vector<NodeId> ids = list_sealed_pumps(authority.sign_rotation());
+    EXPECT_THAT(ids, testing::IsSupersetOf({NodeId{1}, NodeId{4}, NodeId{9}, NodeId{12}}));
     sealed_ids.insert(ids.begin(), ids.end());
   }
-  EXPECT_EQ(sealed_ids.size(), kMaxPumpCount);
+  EXPECT_EQ(sealed_ids.size(), pumps.size());
 }
 
 TEST_F(FinalKeyIssuerTest, EveryKindOfOrderAndStateHasAtLeastTwoSeals) {

@@ -7,9 +7,13 @@ namespace {
 
 SymmetricKey apply_pad(Crypto& crypto, const SymmetricKey& pairwise_key, const WrapContext& context,
                        const KeyWrap& input) {
-  auto output = take_prefix<SymmetricKey>(crypto.compute_prf(
-      pairwise_key, {to_bytes("fieldmesh1 epoch wrap"), encode_node_id(context.sender),
-                     encode_node_id(context.receiver), context.state.digest, context.commitment}));
+  // BLAKE2b has no length extension, so a key in its input makes it a PRF. That takes one block
+  // where the keyed mode takes two, and each hop of a rotation waits for a dozen pads.
+  Digest hash = crypto.compute_hash(
+      {to_bytes("fieldmesh1 epoch wrap"), pairwise_key, encode_node_id(context.sender),
+       encode_node_id(context.receiver), context.state.digest, context.commitment});
+  auto output = take_prefix<SymmetricKey>(hash);
+  wipe_bytes(hash);
   for (std::size_t index = 0; index < output.size(); ++index) output[index] ^= input[index];
   return output;
 }

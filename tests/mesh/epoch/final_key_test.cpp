@@ -11,7 +11,7 @@ namespace {
 class FinalKeyTest : public testing::Test {
  protected:
   FinalKeyTest() {
-    mesh.authority.set_pumps({{pump.id, pump.identity.certificate.public_key}});
+    mesh.authority.set_pumps({{pump.id, {pump.identity.certificate.public_key}}});
     insider.request_session(leaf.id);
     mesh.run_for(10s);
   }
