@@ -207,11 +207,11 @@ std::size_t check_adopted_keys(const StolenSecrets& secrets, ScenarioRun& run, V
 
 nlohmann::ordered_json check_secrecy(Knowledge& knowledge, ScenarioRun& run, ScenarioTime end_time,
                                      ViolationList& log) {
+  open_stolen_seals(knowledge);
   std::deque<ByteView> frames = list_protected_frames(knowledge.recording);
   nlohmann::ordered_json report;
   report["stolen_node_count"] = knowledge.secrets.get_identities().size();
   report["control"] = run_control(knowledge, run.get_field(), frames, end_time, log);
-  open_stolen_seals(knowledge);
   report["obtained_epoch_key_count"] = check_adopted_keys(knowledge.secrets, run, log);
   report["trials"] = run_trials(knowledge, frames, end_time, log);
   return report;
