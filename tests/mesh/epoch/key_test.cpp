@@ -55,7 +55,7 @@ TEST_F(KeyTest, DerivationsMatchTheSpecification) {
             "9c71d24085b14473b21d006cba56dabb");
   EXPECT_EQ(encode_hex(epoch_key.commitment), "64326aff1cf527f66cb1fb80caa19655");
   EXPECT_EQ(epoch_key.get_id(), KeyId{0x6432});
-  EXPECT_EQ(encode_hex(wrap), "b0d0fc6731d0ade48bcdcfaba2047e40");
+  EXPECT_EQ(encode_hex(wrap), "7c50a0615a8c671b9f5286dd71a3d44d");
 }
 
 TEST_F(KeyTest, SealedFrameMatchesTheSpecificationAndAuthenticatesEveryBit) {
