@@ -54,9 +54,12 @@ void RetryMarker::change_salt(NodeId pump_id) {
   const bool is_first = now > salted_until_;
   if (is_first) relapse_count_ = now < salted_until_ + 2 * kRelapseTime ? relapse_count_ + 1 : 0;
   salted_pump_id_ = pump_id;
-  // Odd and even salts alternate, because the fault may be on the usual path or beside it.
-  salt_ = static_cast<std::uint16_t>(2 * environment_.draw_index(INT16_MAX) +
-                                     (is_first || salt_ % 2 == 0 ? 1 : 0));
+  // After a relapse the last salt has worked. Otherwise odd and even ones alternate, because the
+  // fault may be on the usual path or beside it.
+  if (!is_first || relapse_count_ == 0) {
+    salt_ = static_cast<std::uint16_t>(2 * environment_.draw_index(INT16_MAX) +
+                                       (is_first || salt_ % 2 == 0 ? 1 : 0));
+  }
   salt_changed_at_ = now;
   salted_until_ = now + compute_backoff(kMinSaltTime, relapse_count_, kMaxSaltTime);
 }
