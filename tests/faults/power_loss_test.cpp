@@ -10,15 +10,19 @@ INSTANTIATE_FOR_POWER_MODES(PowerLossHeavyTest);
 constexpr NodeId kVia{3};
 constexpr NodeId kThief{4};
 
-/// Returns the status of `victim` at its restart, or nullopt if the rotation has too few
+/// The epoch of the stored orders, and whether the stored key has that epoch.
+using RestartState = std::pair<std::uint32_t, bool>;
+
+/// Returns the state of `victim` at its restart, or nullopt if the rotation has too few
 /// operations.
-std::optional<MeshStatus> interrupt_rotation(const Scenario& scenario, std::uint32_t epoch,
-                                             NodeId victim, std::uint64_t skipped_count) {
+std::optional<RestartState> interrupt_rotation(const Scenario& scenario, std::uint32_t epoch,
+                                               NodeId victim, std::uint64_t skipped_count) {
   SCOPED_TRACE(fmt::format("epoch {}, node {}, operation {}", epoch, victim, skipped_count));
   FaultMesh mesh(scenario);
   mesh.simulation.run_until(900ms);
   if (!mesh.interrupt_disk_operation(victim, skipped_count, 10s)) return std::nullopt;
-  const MeshStatus status = mesh.get_status(victim);
+  const std::uint32_t stored_epoch = mesh.get_epoch(victim);
+  const ScenarioTime restart_time = mesh.simulation.get_time();
   if (mesh.find_events(EventType::kSubmit, kVia).empty()) {
     // The operator repeats a hand-over that was not confirmed.
     const auto step = std::ranges::find(mesh.run->get_steps(), Action::kRevoke, &Step::action);
@@ -26,7 +30,10 @@ std::optional<MeshStatus> interrupt_rotation(const Scenario& scenario, std::uint
   }
   mesh.expect_no_violation();
   mesh.expect_common_key(epoch, {kThief});
-  return status;
+  // A boot reports the stored key first. A pump then opens its seal, so its status shows no gap.
+  const std::vector<HistoryEvent> keys = mesh.find_events(EventType::kEpoch, victim);
+  const auto stored_key = std::ranges::lower_bound(keys, restart_time, {}, &HistoryEvent::time);
+  return RestartState{stored_epoch, stored_key != keys.end() && stored_key->value == stored_epoch};
 }
 
 TEST_P(PowerLossHeavyTest, AtEveryWriteOfRotation) {
@@ -39,15 +46,13 @@ TEST_P(PowerLossHeavyTest, AtEveryWriteOfRotation) {
     scenario.add_revocation(1s, ids, {kVia});
     const std::uint32_t epoch = 1 + id_count;
     for (const NodeId victim : make_id_range(1, 3)) {
-      std::set<std::pair<std::uint32_t, bool>> restart_states;  // The epoch, and if it has a key.
+      std::set<RestartState> restart_states;
       for (std::uint64_t count = 0;
-           const auto status = interrupt_rotation(scenario, epoch, victim, count); ++count) {
-        restart_states.emplace(to_underlying(status->state.epoch),
-                               status->key_commitment.has_value());
+           const auto state = interrupt_rotation(scenario, epoch, victim, count); ++count) {
+        restart_states.insert(*state);
         ++scenario.seed;  // Varies how the write is torn.
       }
-      EXPECT_EQ(restart_states, (std::set<std::pair<std::uint32_t, bool>>{
-                                    {1, true}, {epoch, false}, {epoch, true}}));
+      EXPECT_EQ(restart_states, (std::set<RestartState>{{1, true}, {epoch, false}, {epoch, true}}));
     }
   }
 }
