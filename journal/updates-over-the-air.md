@@ -39,6 +39,7 @@ All on a strip of 1,000 nodes and 40 hops, with one pump, unless stated. The sim
 | A transfer did not continue after its source had changed its protocol | A node serves once it is reconciled, and without a neighbour of its own version it never is. | It serves 12 s after its boot at the latest. |
 | The same after a restart | The node took an advert from a neighbour with a stale session for a hint, and answered on the dead link. | An advert always leads to the frozen session. |
 | A stalled node ignored the offer of its returned source for a minute | The round robin gave the turn to a neighbour that had nothing. | A stalled fetch prefers candidates. |
+| A yard of 150 nodes had no complete image after 900 s | The pace followed the contention time, which is nine times as long there. | It follows a quarter of that: 356 s and 185 mC, with a reading p99 of 0.26 s. |
 
 The drain test first passed no limit, because a thief among eight neighbours asks each too rarely to use up its budget. With one neighbour, the
 victim falls from over 2,000 frames in 300 s to under 300.

@@ -8,7 +8,7 @@ from update_files import UpdateSigner
 
 
 def test_stragglers_are_listed_until_they_report(station, local_mesh, run_fieldmesh, run_on_node):
-    station.update_site(LEAF, name="Long Acre")
+    station.update_site(LEAF, site="Long Acre")
     station.start_server()
     assert station.get_json("firmware")["image"] is None
     image = UpdateSigner(run_fieldmesh, local_mesh).sign_image(b"code", "box")
@@ -17,8 +17,8 @@ def test_stragglers_are_listed_until_they_report(station, local_mesh, run_fieldm
     progress = station.get_json("firmware")
     assert progress["counts"] == {"not_applicable": 1, "unreported": 2}
     assert [entry["id"] for entry in progress["stragglers"]] == [LEAF, THIEF]
-    controllers = station.get_json("controllers")["controllers"]
-    (relay,) = (entry for entry in controllers if entry["id"] == RELAY)
+    table = station.get_json("controllers")
+    (relay,) = (dict(zip(table["columns"], row)) for row in table["rows"] if row[0] == RELAY)
     assert relay["diagnostics"]["firmware"]["serial"] == progress["image"]["serial"]
 
     with closing(Browser()) as browser:

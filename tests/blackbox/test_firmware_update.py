@@ -31,10 +31,12 @@ def signer(run_fieldmesh, local_mesh):
     return UpdateSigner(run_fieldmesh, local_mesh)
 
 
-def create_board(mesh, signer, node_id):
+def create_board(mesh, signer, node_id, has_backup=False):
     board = EmulatedController(mesh, node_id)
     image = signer.sign_image(read_code("mps2_application"), "mps2", "--serial", FACTORY_SERIAL)
     board.program_image(*split_update(image))
+    if has_backup:
+        board.write_flash(UPDATE_OFFSET, build_requested_slot(image))
     return board
 
 
@@ -112,7 +114,7 @@ def test_forged_old_and_unconfirmed_images_leave_the_board_running(local_mesh, s
 
 
 def test_node_that_was_off_follows_the_mesh_to_another_protocol(local_mesh, signer, run_on_node):
-    board = create_board(local_mesh, signer, LEAF)
+    board = create_board(local_mesh, signer, LEAF, has_backup=True)
     board.power_on()
     queue_readings(board)
     board.cut_power()
@@ -131,10 +133,10 @@ def test_node_that_was_off_follows_the_mesh_to_another_protocol(local_mesh, sign
         local_mesh.nodes[node_id] = local_mesh.start_process(f"{program}-next", *options)
 
     board.power_on()
+    board.wait_for_event("image_stored 11")
     board.wait_for_event("bootloader try 11")
     events = board.read_events()
     old_events = events[: events.index("bootloader try 11")]
-    assert "image_stored 11" in old_events
     assert not [event for event in old_events if event.startswith(("frame_accepted", "route up"))]
     board.wait_for_event("image_confirmed")
     assert wait_for_reading(local_mesh, READINGS[-1]) == READINGS

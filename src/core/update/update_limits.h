@@ -6,9 +6,9 @@
 
 namespace fieldmesh {
 
-/// Between two requests lie this many contention times for each neighbour, because all of them
-/// fetch at once: 0.7 s on the reference profile, in which an image takes a tenth of the air.
-inline constexpr int kRequestContentionTimes = 14;
+/// Between two requests lies the airtime of this many frames for each neighbour, because all of
+/// them fetch at once: 0.7 s on the reference profile, in which an image takes a tenth of the air.
+inline constexpr int kRequestFrameTimes = 56;
 inline constexpr std::size_t kMinPacedNeighborCount = 2;
 inline constexpr std::size_t kMaxPacedNeighborCount = 12;
 /// Serving one image costs a third of fetching it, so more clients would drain a few batteries.

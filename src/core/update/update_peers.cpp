@@ -6,6 +6,9 @@ namespace {
 /// Readings go first on a congested channel.
 constexpr int kRequestChannelDelays = 4;
 
+/// The contention time grows with the nodes in range, and is 4 frames among few.
+constexpr int kDenseContentionDivisor = 16;
+
 }  // namespace
 
 bool UpdatePeers::is_usable(PeerIndex peer) const {
@@ -39,8 +42,10 @@ Duration UpdatePeers::get_request_interval(PeerIndex peer) const {
   const std::size_t neighbor_count =
       std::clamp(peer == kFrozenPeer ? 0 : links_.neighbors.count_current_sessions(),
                  kMinPacedNeighborCount, kMaxPacedNeighborCount);
-  return kRequestContentionTimes * static_cast<int>(neighbor_count) *
-             environment_.get_contention_time() +
+  const Duration frame_time = environment_.settings.profile.get_airtime(kMaxAirFrameBytes);
+  const Duration unit =
+      std::max(frame_time, environment_.get_contention_time() / kDenseContentionDivisor);
+  return kRequestFrameTimes * static_cast<int>(neighbor_count) * unit +
          kRequestChannelDelays * links_.scheduler.get_queueing_delay();
 }
 
