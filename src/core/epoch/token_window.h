@@ -34,6 +34,12 @@ class TokenWindow {
     return compute_previous_token(crypto_, root_key_, order_token);
   }
 
+  /// Returns the hashes that it takes to check `token` if it claims to be new, and else 0.
+  int count_check_hashes(const OrderToken& token) const {
+    const int gap = newest_ ? token.index - newest_->index : 0;
+    return gap > 0 && gap <= kMaxGap ? gap : 0;
+  }
+
   /// Adds a token that was known before this boot. It and all earlier ones count as used.
   void restore_token(const OrderToken& token);
   /// Adds a token from an order whose signature is verified.

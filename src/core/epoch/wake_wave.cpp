@@ -5,6 +5,12 @@
 #include "core/epoch/key_wrap.h"
 
 namespace fieldmesh {
+namespace {
+
+/// The wake token of the next order, or of the one after it.
+constexpr int kMaxFreeHashCount = 3;
+
+}  // namespace
 
 FrameBuffer encode_wake_frame(NodeId source, const OrderToken& wake_token) {
   FrameBuffer frame = encode_frame_header({FrameType::kWake, source, kNoNode, kNoKeyId});
@@ -15,8 +21,11 @@ FrameBuffer encode_wake_frame(NodeId source, const OrderToken& wake_token) {
 
 void WakeWave::handle_wake_frame(ByteView body) {
   Reader reader(body);
-  if (try_join_wave({reader.read_u16(), reader.read_array<OrderToken::Value>()}, Role::kRelay))
-    return;
+  const OrderToken token{reader.read_u16(), reader.read_array<OrderToken::Value>()};
+  // A forged token far ahead takes 9 ms to refute. The next orders' tokens are always checked.
+  const bool is_checked = tokens_.count_check_hashes(token) <= kMaxFreeHashCount ||
+                          distant_token_budget_.try_consume_token(environment_.get_time());
+  if (is_checked && try_join_wave(token, Role::kRelay)) return;
   if (budget_.try_consume_token(environment_.get_time()))
     links_.duty_cycle.join_wave(get_awake_time());
 }

@@ -47,6 +47,9 @@ class WakeWave final : public FrameSource {
   void handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& /*result*/) override {}
 
  private:
+  /// Checks of wake tokens that skip several orders: at most 0.03 mA.
+  static constexpr RateLimit kDistantTokenRate{4, 1s};
+
   struct Strobe {
     OrderToken token;  // Index 0 is never passed on.
     Duration duration;
@@ -68,6 +71,7 @@ class WakeWave final : public FrameSource {
   /// The key that follows the last wave has not arrived, and is awaited until this instant.
   Instant key_expected_until_{};
   RateLimiter<kWakeRate> budget_;
+  RateLimiter<kDistantTokenRate> distant_token_budget_;
 };
 
 }  // namespace fieldmesh

@@ -6,6 +6,7 @@ void Mac::configure_listening(const ListenSettings& settings) {
   context_.settings = settings;
   context_.phy.configure_listening(settings);
   hopper_.schedule_visit();
+  if (context_.has_joined_wave()) responder_.end_scan();
 }
 
 void Mac::handle_timer(PhyTimer timer) {

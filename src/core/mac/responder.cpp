@@ -1,9 +1,13 @@
 #include "core/mac/responder.h"
 
 #include <string_view>
+#include <utility>
 
 namespace fieldmesh::mac {
 namespace {
+
+/// After this long without a wake frame, a repeated one belongs to a new strobe.
+constexpr Duration kWakeFrameMemoryTime = 100ms;
 
 std::size_t hash_bytes(ByteView bytes) {
   return std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
@@ -49,9 +53,29 @@ void Responder::handle_unicast(const Reception& reception) {
 }
 
 void Responder::handle_broadcast(const Reception& reception) {
-  // The copies of a wave that the node has already joined would fill its queue.
-  if (reception.frame.get_type() == FrameType::kWake && context_.has_joined_wave()) return;
-  queue_frame(reception);
+  if (reception.frame.get_type() != FrameType::kWake ||
+      should_queue_wake_frame(reception.frame.bytes)) {
+    queue_frame(reception);
+  }
+}
+
+/// The copies of a wake strobe would fill the queue, and a radio with a full queue answers nothing.
+bool Responder::should_queue_wake_frame(ByteView bytes) {
+  if (context_.has_joined_wave()) return false;
+  const RadioInstant now = context_.phy.get_time();
+  if (std::exchange(wake_frame_time_, now) < now - kWakeFrameMemoryTime) wake_frame_hashes_.clear();
+  const auto hash = static_cast<std::uint16_t>(
+      hash_bytes(bytes.first(std::min(bytes.size(), kWakeFrameBytes - kChecksumBytes))));
+  if (std::ranges::count(wake_frame_hashes_, hash) > 0 || context_.listener.is_queue_full() ||
+      (dwell_ != Dwell::kScan &&
+       !wake_frame_budget_.try_consume_token(context_.phy.to_node_time(now)))) {
+    return false;
+  }
+  wake_frame_hashes_.push_back_evicting(hash);
+  return true;
+}
+
+void Responder::end_scan() {
   if (dwell_ == Dwell::kScan) context_.phy.set_timer(PhyTimer::kDwell, context_.phy.get_time());
 }
 

@@ -22,8 +22,12 @@ class Responder {
   void handle_broadcast(const Reception& reception);
   void handle_broadcast_strobe(const AirFrame& strobe);
 
-  /// Dwells on `channel` until a broadcast arrives or until `end_time`.
+  /// Dwells on `channel` until `end_time`, because the first wake frame may be forged.
   void start_scan(std::uint8_t channel, RadioInstant end_time);
+  /// Does nothing outside a scan.
+  void end_scan();
+  /// The end of the latest wake frame that the radio has received outside a wave.
+  RadioInstant get_wake_frame_time() const { return wake_frame_time_; }
 
   void handle_dwell_timeout();
   /// The reception is missed unless `can_leave` is true at its departure time.
@@ -40,6 +44,10 @@ class Responder {
   };
   /// A full table keeps the earliest receptions.
   static constexpr std::size_t kScheduleCapacity = 4;
+  /// Wake frames outside a scan. Refuting one takes a controller about 1 ms.
+  static constexpr RateLimit kWakeFrameRate{2, 10ms};
+
+  bool should_queue_wake_frame(ByteView bytes);
   void queue_frame(const Reception& reception);
   ShortFrame encode_strobe_ack(std::uint16_t token) const;
   RadioInstant send_answer(const ShortFrame& answer, const Reception& reception);
@@ -55,6 +63,10 @@ class Responder {
   int remaining_lock_count_ = 0;
   /// The hash of the frame that this exchange queued last, to recognize its retries.
   std::optional<std::size_t> last_frame_hash_;
+  /// The hashes of the wake frames that were queued last.
+  StaticVector<std::uint16_t, 4> wake_frame_hashes_;
+  RadioInstant wake_frame_time_ = RadioInstant::min();
+  RateLimiter<kWakeFrameRate> wake_frame_budget_;
   StaticVector<ScheduledReception, kScheduleCapacity> schedule_;  // Earliest first.
 };
 

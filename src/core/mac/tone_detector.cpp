@@ -10,6 +10,8 @@ namespace {
 constexpr std::uint8_t kCheckCount = 8;
 /// In airtimes of a full frame: a lone sender's third short frame has arrived by the end of a scan.
 constexpr int kScanFrameTimes = 3;
+/// The least time between two scans that use no budget.
+constexpr int kFreeScanFrameTimes = 24;
 /// Detections that are at most this far apart belong to one tone, and it is long from this length.
 constexpr int kToneFrameTimes = 6;
 /// The order and the key follow a wave within this time.
@@ -36,9 +38,21 @@ void ToneDetector::poll_carrier() {
 }
 
 bool ToneDetector::can_scan() const {
-  return !context_.has_joined_wave() &&
-         context_.phy.to_node_time(context_.phy.get_time()) >=
-             scan_budgets_[get_control_index(channel_)].get_available_time();
+  const RadioInstant now = context_.phy.get_time();
+  const Duration frame_time = context_.profile.get_airtime(kMaxAirFrameBytes);
+  // The tone is false if its wake frame has just arrived and the node has not joined.
+  if (context_.has_joined_wave() ||
+      responder_.get_wake_frame_time() > now - kToneFrameTimes * frame_time) {
+    return false;
+  }
+  return is_free_scan_due() || context_.phy.to_node_time(now) >=
+                                   scan_budgets_[get_control_index(channel_)].get_available_time();
+}
+
+/// No false tone can take these scans away, and they take at most an eighth of the time. The
+/// neighbours of a radio that avoids a channel repeat their tones on the other.
+bool ToneDetector::is_free_scan_due() const {
+  return context_.phy.get_time() >= free_scan_at_ && !hopper_.is_avoided(channel_);
 }
 
 void ToneDetector::start_check() {
@@ -83,8 +97,12 @@ void ToneDetector::record_tone() {
 
 void ToneDetector::start_scan() {
   Phy& phy = context_.phy;
-  scan_budgets_[get_control_index(channel_)].consume_token(phy.to_node_time(phy.get_time()));
   const Duration frame_time = context_.profile.get_airtime(kMaxAirFrameBytes);
+  if (is_free_scan_due()) {
+    free_scan_at_ = phy.get_time() + kFreeScanFrameTimes * frame_time;
+  } else {
+    scan_budgets_[get_control_index(channel_)].consume_token(phy.to_node_time(phy.get_time()));
+  }
   const RadioInstant scan_end = phy.get_time() + kScanFrameTimes * frame_time;
   responder_.start_scan(scan_count_++ % 2 == 0 ? kWakeChannel : kAlternateWakeChannel, scan_end);
   // If the tone lasts, its next frame starts another scan.

@@ -25,6 +25,7 @@ class ToneDetector {
 
  private:
   bool can_scan() const;
+  bool is_free_scan_due() const;
   void start_check();
   void record_tone();
   void start_scan();
@@ -41,8 +42,9 @@ class ToneDetector {
   RadioInstant tone_started_at_{};
   RadioInstant tone_detected_at_{};
   RadioInstant held_until_{};
+  RadioInstant free_scan_at_{};
   RateLimiter<kWakeRate> hold_budget_;
-  /// For each control channel, so that a jam of one does not hide the waves on the other.
+  /// For the scans beyond the free ones, on each control channel.
   std::array<RateLimiter<kToneScanRate>, 2> scan_budgets_;
 };
 
