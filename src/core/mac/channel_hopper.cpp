@@ -75,8 +75,8 @@ void ChannelHopper::handle_timer(bool is_occupied) {
   if (is_visiting_) {
     if (try_extend_visit(is_occupied)) return;
     is_visiting_ = false;
-  } else if (const Phy& phy = context_.phy;
-             !is_occupied && phy.get_time() > phy.get_lock_end() + context_.profile.turnaround) {
+  } else if (!is_occupied && (is_home_blocked() || context_.phy.get_time() >
+             context_.phy.get_lock_end() + context_.profile.turnaround)) {
     return start_visit();
   }
   context_.set_idle_channel(get_home_channel());
@@ -84,11 +84,25 @@ void ChannelHopper::handle_timer(bool is_occupied) {
   schedule_visit();
 }
 
+/// True if a jam of both channels occupies the home channel now, so that the other may be better.
+bool ChannelHopper::is_home_blocked() const {
+  const Phy& phy = context_.phy;
+  const RadioInstant now = phy.get_time();
+  // A short frame may be a strobe for this radio.
+  const bool is_receiving_strobe =
+      phy.get_lock_end() > now && phy.get_lock_end() <= now + context_.profile.get_airtime(kStrobeBytes);
+  return is_jammed(kControlChannel) && is_jammed(kAlternateControlChannel) &&
+         context_.is_listening_continuously() && !context_.has_attempt() && !is_receiving_strobe &&
+         now >= phy.get_ready_time() && phy.is_carrier_busy();
+}
+
 void ChannelHopper::start_visit() {
   is_visiting_ = true;
   remaining_extension_count_ = kMaxSampleExtensionCount;
   // A broadcast strobe or a tone that is in the air at the start of the window is missed.
-  set_visit_end(window_start_ + context_.profile.get_visit_window());
+  const RadioProfile& profile = context_.profile;
+  set_visit_end(window_start_ + (is_home_blocked() ? 2 * profile.get_awake_visit_gap()
+                                                   : profile.get_visit_window()));
   context_.set_idle_channel(get_other_control_channel(get_home_channel()));
 }
 

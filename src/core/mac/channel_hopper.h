@@ -58,6 +58,7 @@ class ChannelHopper {
   };
 
   std::uint8_t get_home_channel() const;
+  bool is_home_blocked() const;
   void start_visit();
   bool try_extend_visit(bool is_occupied);
   void set_visit_end(RadioInstant end_time);

@@ -165,6 +165,12 @@ void Initiator::access_channel() {
     start_sending();
   } else if (++busy_count_ == kMaxBusyCount) {
     fail_attempt(TransmitStatus::kChannelBusy);
+  } else if (!request_->start && data_channel_ != kControlChannel &&
+             hopper_.is_jammed(kControlChannel) && hopper_.is_jammed(kAlternateControlChannel)) {
+    // Both channels are jammed for a part of the time, so the other may be clear.
+    control_channel_ = get_other_control_channel(control_channel_);
+    context_.set_attempt_channel(control_channel_);
+    set_timer(context_.phy.get_ready_time() + draw_backoff());
   } else {
     // The backoff starts after the slot that was found busy.
     set_timer(context_.phy.get_time() + context_.profile.backoff_slot + draw_backoff());
