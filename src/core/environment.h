@@ -37,12 +37,16 @@ class Environment {
   }
 
   bool is_low_power() const { return settings.power_mode == PowerMode::kLow; }
-  /// How often a controller's receiver wakes; zero if receivers are always on.
-  Duration get_sample_interval() const {
+  /// What timers allow for reaching a sleeping neighbour: one long sample, or two energy samples.
+  Duration get_wake_time() const {
     return is_low_power()
-               ? std::min(kSampleIntervalStrobePeriods * settings.profile.get_max_strobe_period(),
+               ? std::min(kWakeTimeStrobePeriods * settings.profile.get_max_strobe_period(),
                           kMaxSampleInterval)
                : Duration{};
+  }
+  /// How often a controller's receiver wakes; zero if receivers are always on.
+  Duration get_sample_interval() const {
+    return get_wake_time() / (settings.profile.has_energy_samples() ? 2 : 1);
   }
   /// How often a radio visits kAlternateControlChannel without interference.
   Duration get_visit_interval() const {
@@ -56,7 +60,7 @@ class Environment {
   /// From the TransmitScheduler.
   void set_contender_count(int count) { contender_count_ = count; }
   /// The contention time to any neighbour. Short timers are multiples of it.
-  Duration get_hop_time() const { return get_contention_time() + get_sample_interval(); }
+  Duration get_hop_time() const { return get_contention_time() + get_wake_time(); }
   /// Allows for a neighbour whose CPU is busy with two public-key operations.
   Duration get_reply_timeout() const { return 100ms + 4 * get_hop_time(); }
 

@@ -184,8 +184,9 @@ inline constexpr Duration kLinkFailureTimeout = 8s;
 /// After a forged link acknowledgement, a node asks for confirmations for this long.
 inline constexpr Duration kConfirmationPeriod = 10min;
 
-/// 34 ms and 0.08 mA on the reference profile. The interval bounds the latency of each hop.
-inline constexpr int kSampleIntervalStrobePeriods = 75;
+/// On the reference profile, two samples in 36 ms, which take 0.06 mA. The sample interval bounds
+/// the latency of each hop and the speed of a wake wave.
+inline constexpr int kWakeTimeStrobePeriods = 80;
 /// Each hop of a rotation takes about two intervals, and 250 hops must fit in 60 s.
 inline constexpr Duration kMaxSampleInterval = 64ms;
 /// From this load level, 12 packets a second, a relay samples twice as often. It needs a solar

@@ -23,6 +23,8 @@ bool passes_filter(const ReceiverState& state, const AirFrame& frame) {
       return frame.destination == state.address;
     case FrameKind::kAnswer:
       return frame.token == state.expected_token;
+    case FrameKind::kPreamble:
+      return false;
     default:
       return true;
   }

@@ -57,8 +57,9 @@ std::optional<QueuedFrame> Coprocessor::pop_frame() {
 void Coprocessor::handle_timer(EventKind kind) {
   if (kind >= EventKind::kFirstTimer) {
     mac_->handle_timer(to_phy_timer(kind));
-  } else if (kind == EventKind::kFrameStart && is_powered()) {  // Otherwise it is imported.
-    transceiver_.record_signal();
+  } else if (kind == EventKind::kFrameStart) {
+    transceiver_.start_signal();
+    if (is_powered()) transceiver_.record_signal();  // Otherwise it is imported.
   }
 }
 

@@ -90,11 +90,13 @@ bool Transceiver::decode_signal(const Signal& signal, const PowerLink& link) {
 }
 
 RadioInstant Transceiver::send_frame(ByteView bytes, std::uint8_t channel) {
-  assert(environment_.now >= signal_.end_time);
   const RadioProfile& profile = get_profile();
   const MediumTime start_time = environment_.now + profile.turnaround;
+  // Only a transmitter that stays on its channel needs no turnaround between two frames.
+  assert(environment_.now >= prepared_signal_.end_time ||
+         (start_time == signal_.end_time && channel == signal_.channel));
   const MediumTime end_time = start_time + profile.get_airtime(bytes.size() + kChecksumBytes);
-  signal_ = {mac::parse_air_frame(bytes),
+  prepared_signal_ = {mac::parse_air_frame(bytes),
              start_time,
              end_time,
              node_,
@@ -102,14 +104,14 @@ RadioInstant Transceiver::send_frame(ByteView bytes, std::uint8_t channel) {
              attenuation_db_,
              get_receiver().get_settings().network_tag};
   get_receiver().tune_channel(channel, end_time + profile.turnaround);
-  get_receiver().get_state().expected_token = signal_.frame.token;
+  get_receiver().get_state().expected_token = prepared_signal_.frame.token;
   schedule_event(EventKind::kFrameStart, start_time);
-  if (environment_.export_signal) environment_.export_signal(signal_);
+  if (environment_.export_signal) environment_.export_signal(prepared_signal_);
   return to_radio_time(end_time);
 }
 
 void Transceiver::schedule_signal(const Signal& signal) {
-  signal_ = signal;
+  prepared_signal_ = signal;
   schedule_event(EventKind::kFrameStart, signal.start_time);
 }
 
@@ -127,7 +129,7 @@ void Transceiver::record_signal() {
 void Transceiver::reset_state() {
   transmit_time_ = get_transmit_time();
   if (is_on_air()) environment_.channel.truncate_signal(signal_, environment_.now);
-  signal_ = {};
+  signal_ = prepared_signal_ = {};
   attenuation_db_ = 0;
   deadlines_.fill(kMaxTime);
   reset_time_ = environment_.now;
@@ -137,8 +139,7 @@ void Transceiver::reset_state() {
 }
 
 bool Transceiver::is_on_air() const {
-  return deadlines_[to_underlying(EventKind::kFrameStart)] == kMaxTime &&
-         environment_.now < signal_.end_time;
+  return environment_.now < signal_.end_time;
 }
 
 }  // namespace fieldmesh::radio

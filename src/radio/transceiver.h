@@ -56,7 +56,7 @@ class Transceiver final : public Phy {
   RadioInstant to_radio_time(MediumTime time) const { return RadioInstant{time - reset_time_}; }
   const RadioProfile& get_profile() const { return environment_.profile; }
   Receiver& get_receiver() const { return environment_.channel.get_receiver(node_); }
-  /// The latest signal that send_frame() prepared.
+  /// The signal that started last.
   const Signal& get_signal() const { return signal_; }
   Duration get_transmit_time() const;
   void set_attenuation(std::uint8_t attenuation_db) { attenuation_db_ = attenuation_db; }
@@ -79,7 +79,9 @@ class Transceiver final : public Phy {
   void schedule_event(EventKind kind, MediumTime deadline);
   /// See Medium::import_signal().
   void schedule_signal(const Signal& signal);
-  /// Handles kFrameStart: counts the signal and shows it to the taps.
+  /// Handles kFrameStart.
+  void start_signal() { signal_ = prepared_signal_; }
+  /// Counts the signal and shows it to the taps.
   void record_signal();
 
   /// Stops the timers, truncates a frame in the air and puts the radio to sleep.
@@ -97,6 +99,8 @@ class Transceiver final : public Phy {
   Duration reception_error_{};
   std::array<MediumTime, kEventKindCount> deadlines_;
   Signal signal_;
+  /// The next one, which may follow `signal_` without a gap.
+  Signal prepared_signal_;
   std::uint8_t attenuation_db_ = 0;
   /// Counts each frame in full from its start.
   Duration transmit_time_{};

@@ -23,7 +23,7 @@ NodeMessage make_largest_node_message() {
 TEST(ProtocolTest, LargestMessagesRoundTrip) {
   const NodeMessage message = make_largest_node_message();
   const Datagram datagram = encode_message(message);
-  EXPECT_EQ(datagram.size(), 2175U);
+  EXPECT_EQ(datagram.size(), 2183U);
   const NodeMessage parsed = parse_node_message(datagram).value();
   EXPECT_EQ(parsed.settings, message.settings);
   EXPECT_THAT(encode_message(parsed), testing::ElementsAreArray(datagram));

@@ -15,6 +15,8 @@ constexpr int kMaxWeakStrobeCount = 6;
 constexpr int kLongSeriesPeriods = 8;
 /// One attempt in this many trusts neither the estimated drift nor the reported load.
 constexpr unsigned kSearchAttemptPeriod = 4;
+/// On a congested channel, one broadcast in this many has no gaps.
+constexpr unsigned kGaplessBroadcastPeriod = 4;
 constexpr int kMaxSampleMultiplier = 4;
 /// After this many failures, a neighbour that should be awake is strobed at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
@@ -35,7 +37,7 @@ DutyCycle::DutyCycle(Environment& environment, Radio& radio, const TransmitSched
     const Duration interval = environment.get_sample_interval();
     listen_settings_.continuous_until = environment.get_time() + kBootAwakeTime;
     listen_settings_.samples.interval = interval;
-    listen_settings_.sample_window = environment.settings.profile.get_sample_window();
+    listen_settings_.sample_window = choose_sample_window();
     listen_settings_.sample_extension = environment.settings.profile.get_max_strobe_period();
     listen_settings_.base_interval = interval;
   }
@@ -80,8 +82,11 @@ void DutyCycle::aim_broadcast(BroadcastMode mode, TransmitRequest& request) cons
   if (!is_awake && environment_.is_low_power()) {
     // A sample that senses the last strobe of an interval needs another one to decode.
     request.strobe_duration += environment_.settings.profile.get_max_strobe_period();
-    // A congested channel keeps samples open by itself, and needs the gaps for other strobes.
-    request.has_short_gaps = !scheduler_.is_congested();
+    // A congested channel keeps samples open by itself, and needs the gaps for other strobes. But
+    // a receiver beyond the congestion misses most such strobes with its energy samples.
+    request.has_short_gaps = !scheduler_.is_congested() ||
+                             (environment_.settings.profile.has_energy_samples() &&
+                              environment_.draw_index(kGaplessBroadcastPeriod) == 0);
   }
   if (mode == BroadcastMode::kCongested && !environment_.is_low_power()) {
     request.strobe_duration =
@@ -170,6 +175,8 @@ void DutyCycle::aim_at_sample(const DriftEstimator& drift, std::optional<Instant
   }
   if (!drift.is_exact(*sampled_at)) phase.max_error += period / 2;
 
+  if (profile.has_energy_samples()) return aim_preamble(phase, interval, request);
+
   // What the window does not cover of that error, the strobe searches. What the error leaves of the
   // window separates the senders that aim at one sample.
   const Duration slack = (profile.get_sample_window() - kSleepTimerTick) / 2 - phase.max_error;
@@ -180,6 +187,39 @@ void DutyCycle::aim_at_sample(const DriftEstimator& drift, std::optional<Instant
   request.start = {phase.anchor + offset - profile.turnaround, interval};
   request.backoff_slot_count = 1;
   request.strobe_duration = search_time + period + profile.turnaround;
+}
+
+void DutyCycle::aim_preamble(const DriftEstimator::Prediction& phase, Duration interval,
+                             TransmitRequest& request) const {
+  const RadioProfile& profile = environment_.settings.profile;
+  const Duration period = profile.get_max_strobe_period();
+  Duration search_time = std::max(
+      2 * phase.max_error + kSleepTimerTick - profile.energy_time, profile.turnaround);
+  request.preamble_duration = search_time;
+  request.has_short_gaps = search_time > profile.get_max_preamble_duration();
+  // Otherwise each attempt would have its gaps at the same offsets from the sample.
+  const Duration jitter = request.has_short_gaps ? environment_.draw_delay({}, period) : Duration{};
+  if (search_time + jitter + period >= interval) return;
+  request.start = {phase.anchor - search_time / 2 - jitter - profile.turnaround, interval};
+  request.backoff_slot_count = 1;
+  request.strobe_duration = search_time + jitter + period + profile.turnaround;
+}
+
+Duration DutyCycle::choose_sample_window() const {
+  const RadioProfile& profile = environment_.settings.profile;
+  // The broadcast strobes of congested neighbours have gaps.
+  return profile.has_energy_samples() && !scheduler_.is_congested() && !scheduler_.is_dense()
+             ? profile.energy_time
+             : profile.get_sample_window();
+}
+
+void DutyCycle::update_sample_window() {
+  const Duration window = choose_sample_window();
+  if (!listen_settings_.has_samples() || window == listen_settings_.sample_window) return;
+  // The neighbours know the middle of the samples.
+  listen_settings_.samples.anchor += listen_settings_.sample_window / 2 - window / 2;
+  listen_settings_.sample_window = window;
+  radio_.configure_listening(listen_settings_);
 }
 
 void DutyCycle::record_report(Neighbor& neighbor, const ReceiverReport& report) const {
@@ -251,10 +291,14 @@ void DutyCycle::join_wave(Duration duration) {
 
 std::uint16_t DutyCycle::encode_own_phase(std::optional<Instant> peer_sampled_at) const {
   if (!peer_sampled_at || listen_settings_.continuous_until == kNever) return kUnknownPhase;
-  // The frame starts one strobe period after the strobe; the result is the middle of a window.
-  const Instant arrival = *peer_sampled_at + environment_.settings.profile.get_strobe_period() -
-                          listen_settings_.sample_window / 2;
-  return static_cast<std::uint16_t>((get_base_schedule().get_next(arrival) - arrival).count());
+  // The frame starts one strobe period after the strobe. The result is the middle of a window.
+  const RadioProfile& profile = environment_.settings.profile;
+  // The strobe starts in the middle of the peer's window, or after a preamble for half a period of error.
+  const Instant arrival = *peer_sampled_at + profile.get_strobe_period() +
+                          (profile.has_energy_samples() ? profile.get_max_strobe_period() / 2 : Duration{});
+  PeriodicSchedule middles = get_base_schedule();
+  middles.anchor += listen_settings_.sample_window / 2;
+  return static_cast<std::uint16_t>((middles.get_next(arrival) - arrival).count());
 }
 
 std::optional<Instant> DutyCycle::decode_phase(std::uint16_t offset_us, Instant received_at) const {

@@ -30,6 +30,8 @@ class DutyCycle {
   /// the neighbour was wrongly assumed to be awake.
   [[nodiscard]] bool record_result(Neighbor& neighbor, const TransmitResult& result);
   Duration get_sample_interval(std::uint8_t load) const;
+  /// Follows a change of the congestion or the density.
+  void update_sample_window();
 
   /// Refuses the flows in `refused`, and accepts the others in `scope`.
   void set_refused_flows(FlowMask scope, FlowMask refused);
@@ -69,6 +71,9 @@ class DutyCycle {
   void aim_at_sample(const DriftEstimator& drift, std::optional<Instant> sampled_at,
                      Duration interval, unsigned failure_count, TransmitRequest& request) const;
   int get_sample_multiplier(std::uint8_t load) const;
+  Duration choose_sample_window() const;
+  /// Covers `phase` with preambles, for a receiver that takes energy samples.
+  void aim_preamble(const DriftEstimator::Prediction& phase, Duration interval, TransmitRequest& request) const;
   PeriodicSchedule get_base_schedule() const;
   void record_report(Neighbor& neighbor, const ReceiverReport& report) const;
 

@@ -150,6 +150,7 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   Neighbor* neighbor = neighbors_.find_neighbor(destination_);
   scheduler_.record_result(result);
   channels_.record_result(neighbor, result);
+  duty_cycle_.update_sample_window();
   if (neighbor == nullptr) return nullptr;
   if (result.status != TransmitStatus::kSent)
     neighbor->session.send_counter = align_counter(neighbor->session.send_counter);

@@ -41,8 +41,11 @@ FrameKind read_fields(AirFrame& frame) {
       frame.has_short_gap = fields >= kShortGapFlag;
       frame.is_sender_jammed = (fields & kJammedFlag) != 0;
       frame.countdown = Duration{reader.read_u24()};
-      return reader.is_complete() ? FrameKind::kBroadcastStrobe : FrameKind::kBroadcast;
+      const bool is_strobe = reader.is_valid() && frame.bytes.size() <= ShortFrame::capacity();
+      return is_strobe ? FrameKind::kBroadcastStrobe : FrameKind::kBroadcast;
     }
+    case FrameType::kPreamble:
+      return FrameKind::kPreamble;
     default:
       if (const auto parsed = parse_frame(frame.bytes)) {
         frame.destination = parsed->header.destination;
@@ -80,6 +83,12 @@ ShortFrame encode_phase_ack(Duration countdown, LoadReport load, std::uint16_t t
       .write_u8(load.drain_cost)
       .write_u16(token);
   return frame;
+}
+
+ByteView get_preamble(std::size_t air_bytes) {
+  static constexpr Bytes<kMaxFrameBytes> kPreamble{to_underlying(FrameType::kPreamble)};
+  return ByteView(kPreamble).first(
+      std::clamp(air_bytes, kChecksumBytes + 1, kMaxAirFrameBytes) - kChecksumBytes);
 }
 
 ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count,

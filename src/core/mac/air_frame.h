@@ -5,9 +5,10 @@
 
 namespace fieldmesh::mac {
 
-using ShortFrame = ByteBuffer<kPhaseAckBytes - kChecksumBytes>;
+/// The longest is a broadcast strobe that is padded to one turnaround.
+using ShortFrame = ByteBuffer<kGfsk2m.get_air_bytes(kGfsk2m.turnaround) - kChecksumBytes>;
 
-enum class FrameKind : std::uint8_t { kBroadcast, kUnicast, kAnswer, kStrobe, kBroadcastStrobe };
+enum class FrameKind : std::uint8_t { kBroadcast, kUnicast, kAnswer, kStrobe, kBroadcastStrobe, kPreamble };
 
 struct AirFrame {
   ByteView bytes;  // Without the checksum.
@@ -35,6 +36,8 @@ AirFrame parse_air_frame(ByteView bytes);
 /// `type` is kLinkAck or kLinkBusy.
 ShortFrame encode_answer(FrameType type, std::uint16_t token);
 ShortFrame encode_phase_ack(Duration countdown, LoadReport load, std::uint16_t token);
+/// Returns padding of `air_bytes` in static storage.
+ByteView get_preamble(std::size_t air_bytes);
 /// `nonce` makes the token differ between senders to one destination.
 ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count,
                          std::uint8_t nonce, std::optional<std::uint8_t> data_channel = {});

@@ -6,10 +6,8 @@ namespace {
 /// Longer than two beacon intervals and a keepalive interval, each of which renews it.
 constexpr Duration kBothChannelsTime = 100s;
 constexpr Duration kJamTime = 4s;
-/// The least time between two tones that count, before and during a jam.
-constexpr Duration kToneSpacing = 30ms;
-constexpr Duration kJamToneSpacing = 250ms;
-constexpr Duration kPollingTime = 100ms;
+constexpr Duration kMeasurementInterval = 30ms;
+constexpr Duration kPollingTime = 200ms;
 
 }  // namespace
 
@@ -19,13 +17,18 @@ InterferenceLevel ChannelHopper::get_interference_level() const {
                                                           : InterferenceLevel::kNone;
 }
 
+bool ChannelHopper::try_start_measurement(std::uint8_t channel) {
+  const RadioInstant now = context_.phy.get_time();
+  RadioInstant& measurement_at = jams_[get_control_index(channel)].measurement_at;
+  if (context_.settings.visit_interval == Duration{} || now < measurement_at) return false;
+  measurement_at = now + kMeasurementInterval;
+  return true;
+}
+
 void ChannelHopper::record_tone(std::uint8_t channel) {
-  if (context_.settings.visit_interval == Duration{} || !is_tone_counted(channel)) return;
   const RadioInstant now = context_.phy.get_time();
   Jam& jam = jams_[get_control_index(channel)];
-  if (is_jammed(channel) || !jam.tones.try_consume_token(context_.phy.to_node_time(now)))
-    jam.until = now + kJamTime;
-  jam.counted_from = now + (is_jammed(channel) ? kJamToneSpacing : kToneSpacing);
+  if (!jam.tones.try_consume_token(context_.phy.to_node_time(now))) jam.until = now + kJamTime;
   if (channel != kControlChannel) return;
   if (is_jammed(channel)) both_channels_until_ = now + kBothChannelsTime;
   if (context_.is_listening_continuously()) polling_until_ = now + kPollingTime;
@@ -64,7 +67,7 @@ void ChannelHopper::schedule_visit() {
   } else {
     const bool is_frequent = uses_both_channels() && settings.has_samples();
     const PeriodicSchedule visits{
-        settings.samples.anchor - profile.get_visit_offset(),
+        settings.samples.anchor + (settings.sample_window - profile.get_visit_window()) / 2 - profile.get_visit_offset(),
         is_frequent ? settings.samples.interval : settings.visit_interval};
     window_start_ = phy.to_radio_time(visits.get_next(phy.to_node_time(now + lead_time) + 1us));
   }

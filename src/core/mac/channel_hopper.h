@@ -29,13 +29,13 @@ class ChannelHopper {
   std::uint8_t choose_channel(std::uint8_t channel) const {
     return is_avoided(channel) ? get_other_control_channel(channel) : channel;
   }
-  /// True if record_tone() would count a tone on `channel` now.
-  bool is_tone_counted(std::uint8_t channel) const {
-    return context_.phy.get_time() >= jams_[get_control_index(channel)].counted_from;
-  }
 
   bool is_visiting() const { return is_visiting_; }
 
+  /// Returns true if a measurement of `channel` is due, which the caller then takes. Their even
+  /// spacing makes the rate of tones show the share of the time that tones last.
+  [[nodiscard]] bool try_start_measurement(std::uint8_t channel);
+  /// Such a measurement has found a tone.
   void record_tone(std::uint8_t channel);
   /// A neighbour's strobe says that its kControlChannel is jammed.
   void record_jammed_neighbor();
@@ -48,12 +48,12 @@ class ChannelHopper {
   void handle_timer(bool is_occupied);
 
  private:
-  /// Tones in a quarter of the samples are a jam. A wake wave causes at most 4 before it is joined.
-  static constexpr RateLimit kToneRate{6, 128ms};
+  /// Tones in a quarter of the measurements are a jam, after a burst that no wake wave reaches.
+  static constexpr RateLimit kToneRate{10, 128ms};
 
   struct Jam {
     RadioInstant until{};
-    RadioInstant counted_from{};
+    RadioInstant measurement_at{};
     RateLimiter<kToneRate> tones;
   };
 

@@ -84,7 +84,13 @@ void Initiator::handle_timer() {
   if (phase_ == Phase::kBroadcasting && result_.transmission_count == request_->frames.size()) {
     return finish_request(TransmitStatus::kSent);
   }
-  if (is_cancelled_) return finish_request(TransmitStatus::kCancelled);
+  if (phase_ == Phase::kPreamble) return send_strobe();
+  if (is_cancelled_) {
+    const RadioInstant end_time = context_.get_last_transmission().end_time;
+    if (phase_ == Phase::kCountingDown && context_.phy.get_time() < end_time)
+      return set_timer(end_time);
+    return finish_request(TransmitStatus::kCancelled);
+  }
   if (phase_ == Phase::kBroadcasting) return send_next_frame();
   if (phase_ == Phase::kWaking) return send_wake_frame();
   if (phase_ == Phase::kScheduled) return start_backoff();
@@ -187,8 +193,7 @@ void Initiator::start_sending() {
     duration += get_strobe_duration(get_other_control_channel(control_channel_));
   phase_end_ = std::max(now, (has_fixed_end ? phase_end_ : now) + duration);
   if (request_->destination != kNoNode) {
-    phase_ = Phase::kStrobing;
-    send_strobe();
+    start_strobe(/*is_first=*/true);
   } else {
     phase_ = Phase::kCountingDown;
     const RadioProfile& profile = context_.profile;
@@ -204,11 +209,25 @@ void Initiator::repeat_strobe() {
     wide_gap_count_ = kWideGapCount;
     set_timer(draw_repeat_time(*deferral + draw_slots(0, 1)));
   } else {
-    send_strobe();
+    start_strobe(/*is_first=*/false);
   }
 }
 
+void Initiator::start_strobe(bool is_first) {
+  const RadioProfile& profile = context_.profile;
+  if (request_->preamble_duration == Duration{} || !profile.has_energy_samples() ||
+      control_channel_ != kControlChannel || !(is_first || request_->has_short_gaps)) {
+    return send_strobe();
+  }
+  phase_ = Phase::kPreamble;
+  const Duration duration = std::clamp(request_->preamble_duration, profile.turnaround,
+                                       profile.get_max_preamble_duration());
+  set_timer(context_.send_frame(get_preamble(profile.get_air_bytes(duration)), control_channel_) -
+            profile.turnaround);
+}
+
 void Initiator::send_strobe() {
+  phase_ = Phase::kStrobing;
   const auto nonce = static_cast<std::uint8_t>(context_.phy.draw_random_bits());
   const std::size_t frame_count = request_->frames.size() - result_.acknowledged_count;
   context_.send_short_frame(encode_strobe(*request_, frame_count, nonce, data_channel_),
@@ -219,6 +238,7 @@ void Initiator::send_strobe() {
 void Initiator::repeat_broadcast_strobe() {
   const RadioInstant now = context_.phy.get_time();
   const std::uint8_t other_channel = get_other_control_channel(control_channel_);
+  const RadioInstant strobe_end = context_.get_last_transmission().end_time;
   if (now >= phase_end_) {
     send_next_frame();
   } else if (get_countdown() < context_.profile.get_min_countdown()) {
@@ -226,12 +246,13 @@ void Initiator::repeat_broadcast_strobe() {
   } else if (has_second_channel_ &&
              get_countdown() <=
                  get_strobe_duration(other_channel) + context_.profile.get_max_strobe_period()) {
+    if (now < strobe_end) return set_timer(strobe_end);
     has_second_channel_ = false;
     control_channel_ = other_channel;
     context_.set_attempt_channel(control_channel_);
     set_timer(context_.phy.get_ready_time());
   } else if (const std::optional<RadioInstant> deferral = find_repeat_deferral();
-             deferral && !hopper_.is_avoided(control_channel_)) {
+             deferral && now >= strobe_end && !hopper_.is_avoided(control_channel_)) {
     // A jammed carrier is ignored, because it is clear at the receivers outside the jam.
     wide_gap_count_ = kWideGapCount;
     // Unicast strobes go first. The frames on the air extend the receivers' samples meanwhile.
@@ -242,12 +263,13 @@ void Initiator::repeat_broadcast_strobe() {
 }
 
 void Initiator::send_broadcast_strobe() {
-  context_.send_short_frame(
-      encode_broadcast_strobe(data_channel_, get_countdown(), request_->frames.size(),
-                              has_short_gaps() && wide_gap_count_ == 0,
-                              hopper_.is_jammed(kControlChannel)),
-      control_channel_);
-  set_timer(std::min(draw_next_strobe_time(), phase_end_));
+  ShortFrame strobe = encode_broadcast_strobe(
+      data_channel_, get_countdown(), request_->frames.size(),
+      is_gapless() || (has_short_gaps() && wide_gap_count_ == 0), hopper_.is_jammed(kControlChannel));
+  strobe.resize(get_broadcast_strobe_bytes() - kChecksumBytes);
+  const RadioInstant end_time = context_.send_short_frame(strobe, control_channel_);
+  set_timer(is_gapless() ? end_time - context_.profile.turnaround
+                         : std::min(draw_next_strobe_time(), phase_end_));
 }
 
 void Initiator::send_wake_frame() {
@@ -344,6 +366,17 @@ bool Initiator::has_short_gaps() const {
   return request_->has_short_gaps || control_channel_ == kAlternateControlChannel;
 }
 
+bool Initiator::is_gapless() const {
+  return request_->has_short_gaps && context_.profile.has_energy_samples() &&
+         control_channel_ == kControlChannel;
+}
+
+std::size_t Initiator::get_broadcast_strobe_bytes() const {
+  // The next strobe is prepared one turnaround before the end of this one.
+  const RadioProfile& profile = context_.profile;
+  return std::max(kBroadcastStrobeBytes, is_gapless() ? profile.get_air_bytes(profile.turnaround) : 0);
+}
+
 Duration Initiator::get_strobe_duration(std::uint8_t control_channel) const {
   // Near interference, a receiver that is on continuously may only visit the channel.
   const bool must_meet_visit =
@@ -383,7 +416,7 @@ std::optional<RadioInstant> Initiator::find_repeat_deferral() const {
 
 /// Returns the countdown of a broadcast strobe whose turnaround starts now.
 Duration Initiator::get_countdown() const {
-  return phase_end_ - context_.phy.get_time() - context_.profile.get_airtime(kBroadcastStrobeBytes);
+  return phase_end_ - context_.phy.get_time() - context_.profile.get_airtime(get_broadcast_strobe_bytes());
 }
 
 /// Returns the time of the carrier sense that follows the strobe whose turnaround starts now.

@@ -42,6 +42,7 @@ class Initiator {
     kBackoff,       // Senses the carrier and sends the attempt's first frame.
     kStrobing,      // Senses the carrier and repeats the strobe.
     kCountingDown,  // Senses the carrier and repeats the broadcast strobe, or sends the frame.
+    kPreamble,      // Appends the strobe.
     kAwaitingAck,   // Retries the frame or fails the attempt.
     kBroadcasting,  // Sends the next frame or reports the result.
     kWaking,        // Sends the next frame of a wake strobe or reports the result.
@@ -55,6 +56,7 @@ class Initiator {
   void access_channel();
   void start_sending();
   void repeat_strobe();
+  void start_strobe(bool is_first);
   void send_strobe();
   void repeat_broadcast_strobe();
   void send_broadcast_strobe();
@@ -68,6 +70,9 @@ class Initiator {
 
   bool is_broadcast() const { return request_->destination == kNoNode; }
   bool has_short_gaps() const;
+  /// True if the broadcast strobes follow each other without a gap or carrier sense.
+  bool is_gapless() const;
+  std::size_t get_broadcast_strobe_bytes() const;
   /// Returns the duration of the attempt's strobes on `control_channel`.
   Duration get_strobe_duration(std::uint8_t control_channel) const;
   std::optional<RadioInstant> find_deferral() const;

@@ -57,8 +57,15 @@ void Mac::dispatch_frame(const Reception& reception, bool is_addressed) {
       break;
     case FrameKind::kBroadcastStrobe:
       responder_.handle_broadcast_strobe(reception.frame);
-      if (reception.frame.has_short_gap) initiator_.handle_broadcast_strobe();
       if (reception.frame.is_sender_jammed) hopper_.record_jammed_neighbor();
+      if (!reception.frame.has_short_gap) break;
+      if (context_.profile.has_energy_samples() && reception.channel == kControlChannel) {
+        tone_detector_.cancel_check();  // These strobes have no gaps either.
+      } else {
+        initiator_.handle_broadcast_strobe();
+      }
+      break;
+    case FrameKind::kPreamble:
       break;
   }
 }

@@ -38,8 +38,9 @@ class Mac {
   void dispatch_frame(const Reception& reception, bool is_addressed);
   /// True if handle_frame() would learn nothing from `frame`, which ends now.
   bool is_redundant(const AirFrame& frame) const {
+    if (frame.kind == FrameKind::kPreamble) return true;
     if (frame.get_type() == FrameType::kWake) return context_.has_joined_wave();
-    return frame.kind == FrameKind::kBroadcastStrobe && !initiator_.is_blocked() &&
+    return frame.kind == FrameKind::kBroadcastStrobe && !initiator_.is_blocked() && !tone_detector_.is_checking() &&
            responder_.is_reception_scheduled(frame);
   }
 

@@ -32,8 +32,8 @@ RadioInstant MacContext::send_frame(ByteView bytes, std::uint8_t channel) {
 }
 
 RadioInstant MacContext::send_short_frame(const ShortFrame& frame, std::uint8_t channel) {
-  short_frame_ = frame;
-  return send_frame(short_frame_, channel);
+  short_frame_index_ ^= 1U;
+  return send_frame(short_frames_[short_frame_index_] = frame, channel);
 }
 
 }  // namespace fieldmesh::mac

@@ -91,7 +91,9 @@ class MacContext {
   void tune_control_channel();
 
   Transmission last_transmission_;
-  ShortFrame short_frame_;
+  /// One may be prepared while the other is in the air.
+  std::array<ShortFrame, 2> short_frames_;
+  std::uint8_t short_frame_index_ = 0;
   std::uint8_t holder_mask_ = 0;
   std::optional<std::uint8_t> attempt_channel_;
   std::uint8_t idle_channel_ = kControlChannel;

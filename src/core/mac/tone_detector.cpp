@@ -8,6 +8,9 @@ namespace {
 /// Checks are one turnaround apart, so one of them falls into any gap between two frames. Together
 /// they outlast several overlapping strobes on every profile.
 constexpr std::uint8_t kCheckCount = 8;
+/// The frames of a tone are long. Broadcast strobes without gaps are many, even if they are too weak
+/// to decode.
+constexpr std::uint8_t kMaxLockCount = 2;
 /// In airtimes of a full frame: a lone sender's third short frame has arrived by the end of a scan.
 constexpr int kScanFrameTimes = 3;
 /// The least time between two scans that use no budget.
@@ -23,17 +26,24 @@ void ToneDetector::handle_carrier() {
   // The node's own budget has paid for this hold.
   if (context_.has_joined_wave() && std::exchange(held_until_, {}) > context_.phy.get_time())
     hold_budget_.refund_tokens(1);
-  if (!context_.has_joined_wave()) start_check();
+  if (context_.has_joined_wave() || is_checking()) return;
+  // A radio that is awake senses every long frame, so only its polls are measurements.
+  start_check(!context_.is_listening_continuously() && !context_.has_attempt() &&
+              hopper_.try_start_measurement(context_.get_control_channel()));
 }
 
 void ToneDetector::poll_carrier() {
   const Phy& phy = context_.phy;
+  const std::uint8_t channel = context_.get_control_channel();
   // The tones of a wave that the node has joined may prolong a jam, but must not start one.
   const bool is_in_wave =
       context_.has_joined_wave() && context_.settings.detect_tones_from != kNever;
-  if ((!is_in_wave || hopper_.is_jammed(context_.get_control_channel())) &&
-      phy.get_time() >= phy.get_ready_time() && phy.is_carrier_busy()) {
-    start_check();
+  if ((is_in_wave && !hopper_.is_jammed(channel)) || phy.get_time() < phy.get_ready_time()) return;
+  const bool is_measurement = hopper_.try_start_measurement(channel);
+  if (is_checking()) {
+    is_measurement_ |= is_measurement;
+  } else if (phy.is_carrier_busy()) {
+    start_check(is_measurement);
   }
 }
 
@@ -55,23 +65,32 @@ bool ToneDetector::is_free_scan_due() const {
   return context_.phy.get_time() >= free_scan_at_ && !hopper_.is_avoided(channel_);
 }
 
-void ToneDetector::start_check() {
-  if (is_checking()) return;
+void ToneDetector::start_check(bool is_measurement) {
+  is_measurement_ = is_measurement;
   channel_ = context_.get_control_channel();
-  if (!can_scan() && !hopper_.is_tone_counted(channel_)) return;
+  if (!can_scan() && !is_measurement) return;
   remaining_check_count_ = kCheckCount;
+  lock_count_ = 0;
+  lock_end_ = context_.phy.get_lock_end();
   schedule_check();
+}
+
+void ToneDetector::cancel_check() {
+  remaining_check_count_ = 0;
+  context_.phy.set_timer(PhyTimer::kToneCheck, kRadioNever);
 }
 
 void ToneDetector::handle_timer(bool can_leave) {
   Phy& phy = context_.phy;
-  if (responder_.is_dwelling() || context_.get_control_channel() != channel_ ||
+  if (phy.get_lock_end() != lock_end_) ++lock_count_;
+  lock_end_ = phy.get_lock_end();
+  if (lock_count_ > kMaxLockCount || responder_.is_dwelling() || context_.get_control_channel() != channel_ ||
       phy.get_time() < phy.get_ready_time() || !phy.is_carrier_busy()) {
     remaining_check_count_ = 0;
   } else if (--remaining_check_count_ > 0) {
     schedule_check();
   } else {
-    hopper_.record_tone(channel_);
+    if (is_measurement_) hopper_.record_tone(channel_);
     if (!can_scan()) return;
     record_tone();
     if (can_leave) start_scan();

@@ -20,13 +20,14 @@ class ToneDetector {
   void handle_carrier();
   /// The same if the carrier is busy, because interference raises no interrupt outside a sample.
   void poll_carrier();
+  void cancel_check();
   /// A scan starts only if `can_leave` the control channel.
   void handle_timer(bool can_leave);
 
  private:
   bool can_scan() const;
   bool is_free_scan_due() const;
-  void start_check();
+  void start_check(bool is_measurement);
   void record_tone();
   void start_scan();
   void schedule_check();
@@ -35,10 +36,15 @@ class ToneDetector {
   Responder& responder_;
   ChannelHopper& hopper_;
   std::uint8_t remaining_check_count_ = 0;
+  /// The current check is one of ChannelHopper::try_start_measurement().
+  bool is_measurement_ = false;
   /// The control channel of the current check.
   std::uint8_t channel_ = kControlChannel;
   /// The scans of the current tone, which alternate between the wake channels.
   std::uint8_t scan_count_ = 0;
+  /// The frames that the receiver has locked on to during the check, and the end of the last.
+  std::uint8_t lock_count_ = 0;
+  RadioInstant lock_end_{};
   RadioInstant tone_started_at_{};
   RadioInstant tone_detected_at_{};
   RadioInstant held_until_{};

@@ -55,7 +55,8 @@ class Phy {
 
   /// Sends `bytes` one turnaround after get_time(), without carrier sense, and returns their end.
   /// The radio listens on `channel` from one turnaround after that. `bytes` must stay valid until
-  /// their end.
+  /// their end. With RadioProfile::has_energy_samples(), a call one turnaround before the end of a
+  /// frame, and for its channel, appends `bytes` to it without a gap.
   virtual RadioInstant send_frame(ByteView bytes, std::uint8_t channel) = 0;
 
  protected:

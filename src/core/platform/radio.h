@@ -16,6 +16,7 @@
 //                               about the largest size, the control channel.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "core/base/time.h"
@@ -81,6 +82,17 @@ struct RadioProfile {
   constexpr Duration get_max_strobe_gap() const { return 2 * turnaround + turnaround / 3; }
   /// The shortest sample that cannot miss them.
   constexpr Duration get_sample_window() const { return get_max_strobe_gap() + energy_time; }
+  /// True if a sample is one measurement of energy, outside congestion. Elsewhere that saves little.
+  constexpr bool has_energy_samples() const { return 2 * energy_time < turnaround; }
+  /// With its strobe, a longer preamble would be taken for a tone.
+  constexpr Duration get_max_preamble_duration() const {
+    return 7 * turnaround - get_airtime(kStrobeBytes);
+  }
+  /// Returns the fewest bytes, with the checksum, that take at least `airtime`.
+  constexpr std::size_t get_air_bytes(Duration airtime) const {
+    const auto byte_count = (airtime.count() * bits_per_second + 7'999'999) / 8'000'000;
+    return std::max(static_cast<std::size_t>(byte_count), kPreambleBytes) - kPreambleBytes;
+  }
   /// A strobe with short gaps starts within every visit to the other control channel.
   constexpr Duration get_visit_window() const {
     return get_max_strobe_gap() + get_airtime(kStrobeBytes) + kGuardTime;
@@ -192,8 +204,13 @@ struct TransmitRequest {
   std::uint8_t max_attempt_count = 1;
   /// How long one attempt repeats its strobe. Zero sends one.
   Duration strobe_duration{};
-  /// Keeps the gaps between strobes below a sample window, for receivers of uncertain phase.
+  /// Keeps the gaps between strobes below RadioProfile::get_sample_window(), for receivers of
+  /// uncertain phase. With energy samples, a broadcast's strobes on kControlChannel have no gaps.
   bool has_short_gaps = false;
+  /// Unless it is zero, padding precedes the first strobe of a unicast on kControlChannel without a
+  /// gap, and with `has_short_gaps` every strobe. It lasts this long, but at least one turnaround
+  /// and at most RadioProfile::get_max_preamble_duration().
+  Duration preamble_duration{};
   /// Below full power. The core always uses 0; a simulated thief varies it.
   std::uint8_t attenuation_db = 0;
 };

@@ -25,6 +25,8 @@ std::string_view get_frame_type_name(FrameType type) {
       return "strobe";
     case FrameType::kBroadcastStrobe:
       return "broadcast_strobe";
+    case FrameType::kPreamble:
+      return "preamble";
     case FrameType::kBeacon:
       return "beacon";
     case FrameType::kKeyOffer:

@@ -23,6 +23,7 @@ enum class FrameType : std::uint8_t {
   kLinkBusy = 0xE2,
   kStrobe = 0xE3,
   kBroadcastStrobe = 0xE4,
+  kPreamble = 0xE5,
   // Broadcast.
   kBeacon = 0xE8,          // State summary and route advert, MACed under the epoch key.
   kKeyOffer = 0xE9,        // Key wraps for several neighbours.

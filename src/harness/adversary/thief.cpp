@@ -40,6 +40,7 @@ Thief::Thief(Adversary& adversary, NodeIndex node, ThiefHardware hardware)
       knowledge.secrets.get_identities().at(context_->own_id), adversary.run_.get_scenario().mesh,
       knowledge.null_observer);
   awake_strobe_duration_ = 2 * environment.settings.profile.get_strobe_period();
+  has_energy_samples_ = environment.is_low_power() && environment.settings.profile.has_energy_samples();
   full_strobe_duration_ = awake_strobe_duration_ + environment.get_sample_interval();
 }
 
@@ -167,6 +168,10 @@ void Thief::start_attack(Instant now) {
     // bursts.
     if (now < std::max(racing_until_, forging_until_) && context_->draw_index(4) != 0)
       request.strobe_duration = awake_strobe_duration_;
+    if (has_energy_samples_ && request.strobe_duration == full_strobe_duration_) {
+      request.has_short_gaps = true;
+      request.preamble_duration = full_strobe_duration_;
+    }
   }
   ++adversary_.attempt_counts_[to_underlying(attack)];
   radio_user_ = RadioUser::kAttack;

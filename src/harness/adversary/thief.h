@@ -68,6 +68,8 @@ class Thief final : public Radio {
   bool is_promiscuous_ = false;
   /// The strobes that reach a listening receiver, and any receiver.
   Duration awake_strobe_duration_{};
+  /// Strobes with gaps would then miss most sleeping receivers.
+  bool has_energy_samples_ = false;
   Duration full_strobe_duration_{};
 };
 

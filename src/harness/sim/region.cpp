@@ -10,6 +10,7 @@ constexpr int kStepsPerLookahead = 6;
 
 /// False for calls, announcements and link acknowledgements, which are most of all frames.
 bool needs_audit(ByteView bytes) {
+  if (FrameType{bytes[0]} == FrameType::kPreamble) return false;
   return bytes.size() > mac::ShortFrame::capacity() || parse_frame(bytes);
 }
 
@@ -143,11 +144,12 @@ void Region::export_signal(radio::Signal signal) {
   }
 }
 
-/// A signal replaces its sender's previous one, so it waits until the time of its preparation.
+/// A signal replaces its sender's prepared one, so it waits until the time of its preparation.
 void Region::import_signals() {
   inbox_.take_signals(medium_.get_time() + lookahead_, [this](const OwnedSignal& owned) {
     radio::Signal signal = owned.signal;
-    FrameBuffer& frame = halo_frames_[signal.sender - layout_.own_count];
+    HaloFrames& frames = halo_frames_[signal.sender - layout_.own_count];
+    FrameBuffer& frame = frames.buffers[frames.count++ % frames.buffers.size()];
     frame.assign(owned.bytes);
     signal.frame.bytes = frame;
     medium_.import_signal(signal);

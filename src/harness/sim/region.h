@@ -93,6 +93,12 @@ class Region final : private radio::MediumListener {
     LocalIndex node;
   };
 
+  /// The bytes of a halo node's signal in the air, and of its next one.
+  struct HaloFrames {
+    std::array<FrameBuffer, 2> buffers;
+    std::size_t count = 0;
+  };
+
   /// Always engaged: optional allows an array of an immovable type.
   using NodeSlot = std::optional<SimulatedNode>;
 
@@ -132,8 +138,7 @@ class Region final : private radio::MediumListener {
   std::deque<std::pair<SimulatedNode*, Offer>> offers_;
   std::unique_ptr<ReportLog> reports_ = std::make_unique<ReportLog>();
   std::unique_ptr<ReportLog> previous_reports_ = std::make_unique<ReportLog>();
-  /// The bytes of each halo node's latest signal.
-  std::vector<FrameBuffer> halo_frames_;
+  std::vector<HaloFrames> halo_frames_;
 
   SignalInbox inbox_;
   /// The region has run every event before this time, and exported their signals.
