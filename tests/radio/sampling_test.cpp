@@ -105,6 +105,27 @@ TEST_F(SamplingTest, RepetitionForOneIntervalReachesEveryPhase) {
   }
 }
 
+TEST_F(SamplingTest, GaplessStrobesReachAnEnergySampleAtEveryPhase) {
+  ListenSettings settings = make_sampling_settings(0, kPhase);
+  settings.sample_window = kGfsk2m.energy_time;
+  field.medium.configure_listening(0, settings);
+  TransmitRequest request = make_broadcast(1, kDataChannel);
+  request.strobe_duration = kSampleInterval + kGfsk2m.get_max_strobe_period();
+  request.has_short_gaps = true;
+  for (int trial = 1; trial <= 1000; ++trial) send_at(trial * (2 * kSampleInterval + 33us), request);
+  EXPECT_EQ(field.frames[0].size(), 1000U);
+}
+
+TEST_F(SamplingTest, PreambleCoversTheErrorOfAnEnergySampleTime) {
+  ListenSettings settings = make_sampling_settings(0, kPhase);
+  settings.sample_window = kGfsk2m.energy_time;
+  field.medium.configure_listening(0, settings);
+  TransmitRequest request = make_unicast(1, 0, kDataChannel);
+  EXPECT_FALSE(send_at(kPhase - 300us, request).answered_at);
+  request.preamble_duration = 400us;
+  EXPECT_TRUE(send_at(kPhase + kSampleInterval - 300us, request).answered_at);
+}
+
 TEST_F(SamplingTest, ListensForOneMoreWindowAfterACallForAnotherNode) {
   send_at(kPhase + 10us, make_unicast(1, 99, kDataChannel));
   EXPECT_EQ(measure_listen_time(30ms), 400us + 10us + 64us + kSampleWindow);

@@ -70,6 +70,17 @@ TEST(InterferenceTest, MeshLeavesTheAlternateChannelAfterTheInterferenceEnds) {
   EXPECT_LT(frame_count, 500U);
 }
 
+TEST(FalseWakeTest, AttackersAtEveryTenthNodeDoNotSlowTheWave) {
+  const Outcome outcome = SimulatedMesh(R"(
+    warmup_s = 20
+    duration_s = 15
+    field = { node_count = 250, width_m = 6000, height_m = 600 }
+    event = [{ at_s = 0, action = "steal", nodes = { fraction = 0.1 }, attacks = ["false_wake"] },
+             { at_s = 10, action = "rotate", via = [1] }])")
+                              .run_and_check();
+  EXPECT_LT(outcome.report["rotations"][0]["adoption_s"]["p99"], 0.8);
+}
+
 constexpr std::string_view kNeighborNetwork =
     "neighbor_network = { node_count = 100, pump_count = 1, rect = [0, 0, 3000, 450] }";
 

@@ -72,11 +72,19 @@ local function read_strobe(reader, packet)
   reader.tree:add(fields.flow, range, range:bitfield(7, 5))
 end
 
+local function read_padding(reader)
+  if reader:get_remaining_size() > 0 then
+    reader:read_field("padding", reader:get_remaining_size())
+  end
+end
+
 local function read_broadcast_strobe(reader)
   local range = reader:read_range(1)
   reader.tree:add(fields.frame_count, range, range:bitfield(2, 2) + 1)
   reader.tree:add(fields.data_channel, range, range:bitfield(4, 4))
-  return ("frame in %d us"):format(reader:read_field("countdown_us", 3):uint())
+  local countdown_us = reader:read_field("countdown_us", 3):uint()
+  read_padding(reader)
+  return ("frame in %d us"):format(countdown_us)
 end
 
 local function read_advert(reader)
@@ -237,6 +245,7 @@ local FRAME_TYPES = {
   [0xE2] = { name = "link_busy", read_body = read_answer },
   [0xE3] = { name = "strobe", read_body = read_strobe },
   [0xE4] = { name = "broadcast_strobe", read_body = read_broadcast_strobe },
+  [0xE5] = { name = "preamble", read_body = read_padding },
   [0xE8] = { name = "beacon", header = "broadcast", read_body = read_beacon },
   [0xE9] = { name = "key_offer", header = "broadcast", read_body = read_key_offer },
   [0xEA] = { name = "order_broadcast", header = "broadcast", read_body = read_order_broadcast },
@@ -301,6 +310,7 @@ define_field("uint8", "update.flags", "Flags", base.HEX)
 define_field("uint32", "update.serial", "Serial")
 define_field("bytes", "update.hash", "Start of the first hash")
 define_field("uint16", "update.chunk_count", "Stored chunks")
+define_field("bytes", "padding", "Padding")
 define_field("bytes", "wake.padding", "Padding")
 define_field("bytes", "order.id", "Order id")
 define_field("uint8", "order.chunk_index", "Chunk index")

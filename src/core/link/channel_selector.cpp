@@ -64,9 +64,12 @@ void ChannelSelector::choose_control_channel(const Neighbor& neighbor, TransmitR
 }
 
 bool ChannelSelector::try_start_search(const Neighbor& neighbor) {
-  if (answered_on_alternate_.contains(neighbor.index)) return false;
   const Instant now = environment_.get_time();
   const unsigned failure_count = neighbor.quality.get_failure_count();
+  if (answered_on_alternate_.contains(neighbor.index)) {
+    // Its visits may have become rare again.
+    return failure_count % 4 == 3 && jammed_search_budget_.try_consume_token(now);
+  }
   if (interference_level_ == InterferenceLevel::kLocal) {
     return failure_count >= kJammedSearchFailureCount && failure_count % 2 == 0 &&
            jammed_search_budget_.try_consume_token(now);
@@ -91,8 +94,10 @@ void ChannelSelector::record_control_result(NeighborIndex index, const TransmitR
         !result.used_alternate_control &&
         (interference_level_ != InterferenceLevel::kNone || answered_on_alternate_.contains(index));
   } else if (result.used_alternate_control) {
+    // The first such answer may only show that a loss burst has ended.
+    is_next_on_alternate =
+        answered_on_alternate_.contains(index) || interference_level_ != InterferenceLevel::kNone;
     answered_on_alternate_.insert(index);
-    is_next_on_alternate = true;
   } else {
     answered_on_alternate_.erase(index);
   }

@@ -1,10 +1,14 @@
 #include "core/mac/channel_hopper.h"
 
+#include <utility>
+
 namespace fieldmesh::mac {
 namespace {
 
 /// Longer than two beacon intervals and a keepalive interval, each of which renews it.
 constexpr Duration kBothChannelsTime = 100s;
+/// A single exchange is usually a search that has outlasted a long loss burst.
+constexpr Duration kFirstExchangeTime = 3s;
 constexpr Duration kJamTime = 4s;
 constexpr Duration kMeasurementInterval = 30ms;
 constexpr Duration kPollingTime = 200ms;
@@ -37,12 +41,20 @@ void ChannelHopper::record_tone(std::uint8_t channel) {
 
 void ChannelHopper::record_jammed_neighbor() {
   jammed_neighbor_until_ = context_.phy.get_time() + kBothChannelsTime;
-  record_alternate_exchange();
+  use_both_channels(kBothChannelsTime);
 }
 
 void ChannelHopper::record_alternate_exchange() {
+  const RadioInstant now = context_.phy.get_time();
+  const RadioInstant previous_time = std::exchange(alternate_exchange_time_, now);
+  const bool is_repeated =
+      previous_time > now - kBothChannelsTime && previous_time < now - kMeasurementInterval;
+  use_both_channels(is_repeated ? kBothChannelsTime : kFirstExchangeTime);
+}
+
+void ChannelHopper::use_both_channels(Duration duration) {
   const bool used_both_channels = uses_both_channels();
-  both_channels_until_ = context_.phy.get_time() + kBothChannelsTime;
+  both_channels_until_ = std::max(both_channels_until_, context_.phy.get_time() + duration);
   if (!used_both_channels) schedule_visit();
 }
 

@@ -59,6 +59,7 @@ class ChannelHopper {
 
   std::uint8_t get_home_channel() const;
   bool is_home_blocked() const;
+  void use_both_channels(Duration duration);
   void start_visit();
   bool try_extend_visit(bool is_occupied);
   void set_visit_end(RadioInstant end_time);
@@ -70,6 +71,7 @@ class ChannelHopper {
   RadioInstant window_start_{};
   RadioInstant both_channels_until_{};
   RadioInstant jammed_neighbor_until_{};
+  RadioInstant alternate_exchange_time_ = RadioInstant::min();
   /// A tone on kControlChannel makes the visits frequent until then, because each polls the
   /// carrier.
   RadioInstant polling_until_{};
