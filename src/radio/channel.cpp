@@ -152,6 +152,8 @@ MediumTime Channel::find_next_sensing_time(NodeIndex node, MediumTime now) {
 bool Channel::lock_receiver(const Signal& signal, const PowerLink& link) {
   ReceiverState& state = states_[link.receiver];
   const MediumTime now = signal.start_time;
+  // A receiver that stayed on only for the end of a frame does not lock on to the next one.
+  if (now == state.listen_until && now == state.locked_until) return false;
   if (now > state.listen_until) receivers_[link.receiver].advance_to(now);
   if (now < state.listen_from) {
     if (signal.end_time - energy_time_ >= state.listen_from && link.power >= busy_power_) {

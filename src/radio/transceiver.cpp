@@ -97,12 +97,12 @@ RadioInstant Transceiver::send_frame(ByteView bytes, std::uint8_t channel) {
          (start_time == signal_.end_time && channel == signal_.channel));
   const MediumTime end_time = start_time + profile.get_airtime(bytes.size() + kChecksumBytes);
   prepared_signal_ = {mac::parse_air_frame(bytes),
-             start_time,
-             end_time,
-             node_,
-             channel,
-             attenuation_db_,
-             get_receiver().get_settings().network_tag};
+                      start_time,
+                      end_time,
+                      node_,
+                      channel,
+                      attenuation_db_,
+                      get_receiver().get_settings().network_tag};
   get_receiver().tune_channel(channel, end_time + profile.turnaround);
   get_receiver().get_state().expected_token = prepared_signal_.frame.token;
   schedule_event(EventKind::kFrameStart, start_time);
@@ -138,8 +138,6 @@ void Transceiver::reset_state() {
                 [this](const Notification& notification) { return notification.node == node_; });
 }
 
-bool Transceiver::is_on_air() const {
-  return environment_.now < signal_.end_time;
-}
+bool Transceiver::is_on_air() const { return environment_.now < signal_.end_time; }
 
 }  // namespace fieldmesh::radio

@@ -112,8 +112,11 @@ TEST_F(SamplingTest, GaplessStrobesReachAnEnergySampleAtEveryPhase) {
   TransmitRequest request = make_broadcast(1, kDataChannel);
   request.strobe_duration = kSampleInterval + kGfsk2m.get_max_strobe_period();
   request.has_short_gaps = true;
-  for (int trial = 1; trial <= 1000; ++trial) send_at(trial * (2 * kSampleInterval + 33us), request);
+  for (int trial = 1; trial <= 1000; ++trial)
+    send_at(trial * (2 * kSampleInterval + 33us), request);
   EXPECT_EQ(field.frames[0].size(), 1000U);
+  // For each broadcast: two samples, the frame, their wake-ups, and two strobes.
+  EXPECT_LT(field.medium.get_usage(0).listen_time, 1000 * 3ms);
 }
 
 TEST_F(SamplingTest, PreambleCoversTheErrorOfAnEnergySampleTime) {

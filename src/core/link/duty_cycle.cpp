@@ -84,9 +84,9 @@ void DutyCycle::aim_broadcast(BroadcastMode mode, TransmitRequest& request) cons
     request.strobe_duration += environment_.settings.profile.get_max_strobe_period();
     // A congested channel keeps samples open by itself, and needs the gaps for other strobes. But
     // a receiver beyond the congestion misses most such strobes with its energy samples.
-    request.has_short_gaps = !scheduler_.is_congested() ||
-                             (environment_.settings.profile.has_energy_samples() &&
-                              environment_.draw_index(kGaplessBroadcastPeriod) == 0);
+    request.has_short_gaps =
+        !scheduler_.is_congested() || (environment_.settings.profile.has_energy_samples() &&
+                                       environment_.draw_index(kGaplessBroadcastPeriod) == 0);
   }
   if (mode == BroadcastMode::kCongested && !environment_.is_low_power()) {
     request.strobe_duration =
@@ -193,8 +193,8 @@ void DutyCycle::aim_preamble(const DriftEstimator::Prediction& phase, Duration i
                              TransmitRequest& request) const {
   const RadioProfile& profile = environment_.settings.profile;
   const Duration period = profile.get_max_strobe_period();
-  Duration search_time = std::max(
-      2 * phase.max_error + kSleepTimerTick - profile.energy_time, profile.turnaround);
+  Duration search_time =
+      std::max(2 * phase.max_error + kSleepTimerTick - profile.energy_time, profile.turnaround);
   request.preamble_duration = search_time;
   request.has_short_gaps = search_time > profile.get_max_preamble_duration();
   // Otherwise each attempt would have its gaps at the same offsets from the sample.
@@ -293,9 +293,11 @@ std::uint16_t DutyCycle::encode_own_phase(std::optional<Instant> peer_sampled_at
   if (!peer_sampled_at || listen_settings_.continuous_until == kNever) return kUnknownPhase;
   // The frame starts one strobe period after the strobe. The result is the middle of a window.
   const RadioProfile& profile = environment_.settings.profile;
-  // The strobe starts in the middle of the peer's window, or after a preamble for half a period of error.
-  const Instant arrival = *peer_sampled_at + profile.get_strobe_period() +
-                          (profile.has_energy_samples() ? profile.get_max_strobe_period() / 2 : Duration{});
+  // The strobe starts in the middle of the peer's window, or after a preamble for half a period of
+  // error.
+  const Instant arrival =
+      *peer_sampled_at + profile.get_strobe_period() +
+      (profile.has_energy_samples() ? profile.get_max_strobe_period() / 2 : Duration{});
   PeriodicSchedule middles = get_base_schedule();
   middles.anchor += listen_settings_.sample_window / 2;
   return static_cast<std::uint16_t>((middles.get_next(arrival) - arrival).count());

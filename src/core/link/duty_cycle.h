@@ -73,7 +73,8 @@ class DutyCycle {
   int get_sample_multiplier(std::uint8_t load) const;
   Duration choose_sample_window() const;
   /// Covers `phase` with preambles, for a receiver that takes energy samples.
-  void aim_preamble(const DriftEstimator::Prediction& phase, Duration interval, TransmitRequest& request) const;
+  void aim_preamble(const DriftEstimator::Prediction& phase, Duration interval,
+                    TransmitRequest& request) const;
   PeriodicSchedule get_base_schedule() const;
   void record_report(Neighbor& neighbor, const ReceiverReport& report) const;
 

@@ -87,8 +87,8 @@ ShortFrame encode_phase_ack(Duration countdown, LoadReport load, std::uint16_t t
 
 ByteView get_preamble(std::size_t air_bytes) {
   static constexpr Bytes<kMaxFrameBytes> kPreamble{to_underlying(FrameType::kPreamble)};
-  return ByteView(kPreamble).first(
-      std::clamp(air_bytes, kChecksumBytes + 1, kMaxAirFrameBytes) - kChecksumBytes);
+  return ByteView(kPreamble).first(std::clamp(air_bytes, kChecksumBytes + 1, kMaxAirFrameBytes) -
+                                   kChecksumBytes);
 }
 
 ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count,

@@ -5,10 +5,22 @@
 
 namespace fieldmesh::mac {
 
-/// The longest is a broadcast strobe that is padded to one turnaround.
-using ShortFrame = ByteBuffer<kGfsk2m.get_air_bytes(kGfsk2m.turnaround) - kChecksumBytes>;
+/// A broadcast strobe without a gap is padded, because the next is prepared one turnaround before
+/// its end.
+constexpr std::size_t get_gapless_strobe_bytes(const RadioProfile& profile) {
+  return std::max(kBroadcastStrobeBytes, profile.get_air_bytes(profile.turnaround));
+}
 
-enum class FrameKind : std::uint8_t { kBroadcast, kUnicast, kAnswer, kStrobe, kBroadcastStrobe, kPreamble };
+using ShortFrame = ByteBuffer<get_gapless_strobe_bytes(kGfsk2m) - kChecksumBytes>;
+
+enum class FrameKind : std::uint8_t {
+  kBroadcast,
+  kUnicast,
+  kAnswer,
+  kStrobe,
+  kBroadcastStrobe,
+  kPreamble
+};
 
 struct AirFrame {
   ByteView bytes;  // Without the checksum.

@@ -79,7 +79,8 @@ void ChannelHopper::schedule_visit() {
   } else {
     const bool is_frequent = uses_both_channels() && settings.has_samples();
     const PeriodicSchedule visits{
-        settings.samples.anchor + (settings.sample_window - profile.get_visit_window()) / 2 - profile.get_visit_offset(),
+        settings.samples.anchor + (settings.sample_window - profile.get_visit_window()) / 2 -
+            profile.get_visit_offset(),
         is_frequent ? settings.samples.interval : settings.visit_interval};
     window_start_ = phy.to_radio_time(visits.get_next(phy.to_node_time(now + lead_time) + 1us));
   }
@@ -90,8 +91,9 @@ void ChannelHopper::handle_timer(bool is_occupied) {
   if (is_visiting_) {
     if (try_extend_visit(is_occupied)) return;
     is_visiting_ = false;
-  } else if (!is_occupied && (is_home_blocked() || context_.phy.get_time() >
-             context_.phy.get_lock_end() + context_.profile.turnaround)) {
+  } else if (!is_occupied &&
+             (is_home_blocked() || context_.phy.get_time() >
+                                       context_.phy.get_lock_end() + context_.profile.turnaround)) {
     return start_visit();
   }
   context_.set_idle_channel(get_home_channel());
@@ -105,7 +107,8 @@ bool ChannelHopper::is_home_blocked() const {
   const RadioInstant now = phy.get_time();
   // A short frame may be a strobe for this radio.
   const bool is_receiving_strobe =
-      phy.get_lock_end() > now && phy.get_lock_end() <= now + context_.profile.get_airtime(kStrobeBytes);
+      phy.get_lock_end() > now &&
+      phy.get_lock_end() <= now + context_.profile.get_airtime(kStrobeBytes);
   return is_jammed(kControlChannel) && is_jammed(kAlternateControlChannel) &&
          context_.is_listening_continuously() && !context_.has_attempt() && !is_receiving_strobe &&
          now >= phy.get_ready_time() && phy.is_carrier_busy();

@@ -263,9 +263,10 @@ void Initiator::repeat_broadcast_strobe() {
 }
 
 void Initiator::send_broadcast_strobe() {
-  ShortFrame strobe = encode_broadcast_strobe(
-      data_channel_, get_countdown(), request_->frames.size(),
-      is_gapless() || (has_short_gaps() && wide_gap_count_ == 0), hopper_.is_jammed(kControlChannel));
+  ShortFrame strobe =
+      encode_broadcast_strobe(data_channel_, get_countdown(), request_->frames.size(),
+                              is_gapless() || (has_short_gaps() && wide_gap_count_ == 0),
+                              hopper_.is_jammed(kControlChannel));
   strobe.resize(get_broadcast_strobe_bytes() - kChecksumBytes);
   const RadioInstant end_time = context_.send_short_frame(strobe, control_channel_);
   set_timer(is_gapless() ? end_time - context_.profile.turnaround
@@ -372,9 +373,7 @@ bool Initiator::is_gapless() const {
 }
 
 std::size_t Initiator::get_broadcast_strobe_bytes() const {
-  // The next strobe is prepared one turnaround before the end of this one.
-  const RadioProfile& profile = context_.profile;
-  return std::max(kBroadcastStrobeBytes, is_gapless() ? profile.get_air_bytes(profile.turnaround) : 0);
+  return is_gapless() ? get_gapless_strobe_bytes(context_.profile) : kBroadcastStrobeBytes;
 }
 
 Duration Initiator::get_strobe_duration(std::uint8_t control_channel) const {
@@ -416,7 +415,8 @@ std::optional<RadioInstant> Initiator::find_repeat_deferral() const {
 
 /// Returns the countdown of a broadcast strobe whose turnaround starts now.
 Duration Initiator::get_countdown() const {
-  return phase_end_ - context_.phy.get_time() - context_.profile.get_airtime(get_broadcast_strobe_bytes());
+  return phase_end_ - context_.phy.get_time() -
+         context_.profile.get_airtime(get_broadcast_strobe_bytes());
 }
 
 /// Returns the time of the carrier sense that follows the strobe whose turnaround starts now.

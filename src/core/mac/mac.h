@@ -40,8 +40,8 @@ class Mac {
   bool is_redundant(const AirFrame& frame) const {
     if (frame.kind == FrameKind::kPreamble) return true;
     if (frame.get_type() == FrameType::kWake) return context_.has_joined_wave();
-    return frame.kind == FrameKind::kBroadcastStrobe && !initiator_.is_blocked() && !tone_detector_.is_checking() &&
-           responder_.is_reception_scheduled(frame);
+    return frame.kind == FrameKind::kBroadcastStrobe && !initiator_.is_blocked() &&
+           !tone_detector_.is_checking() && responder_.is_reception_scheduled(frame);
   }
 
  private:

@@ -8,9 +8,6 @@ namespace {
 /// Checks are one turnaround apart, so one of them falls into any gap between two frames. Together
 /// they outlast several overlapping strobes on every profile.
 constexpr std::uint8_t kCheckCount = 8;
-/// The frames of a tone are long. Broadcast strobes without gaps are many, even if they are too weak
-/// to decode.
-constexpr std::uint8_t kMaxLockCount = 2;
 /// In airtimes of a full frame: a lone sender's third short frame has arrived by the end of a scan.
 constexpr int kScanFrameTimes = 3;
 /// The least time between two scans that use no budget.
@@ -70,7 +67,6 @@ void ToneDetector::start_check(bool is_measurement) {
   channel_ = context_.get_control_channel();
   if (!can_scan() && !is_measurement) return;
   remaining_check_count_ = kCheckCount;
-  lock_count_ = 0;
   lock_end_ = context_.phy.get_lock_end();
   schedule_check();
 }
@@ -82,10 +78,15 @@ void ToneDetector::cancel_check() {
 
 void ToneDetector::handle_timer(bool can_leave) {
   Phy& phy = context_.phy;
-  if (phy.get_lock_end() != lock_end_) ++lock_count_;
-  lock_end_ = phy.get_lock_end();
-  if (lock_count_ > kMaxLockCount || responder_.is_dwelling() || context_.get_control_channel() != channel_ ||
-      phy.get_time() < phy.get_ready_time() || !phy.is_carrier_busy()) {
+  // Broadcast strobes without gaps are no tone, even if they are too weak to decode.
+  const RadioProfile& profile = context_.profile;
+  const RadioInstant previous_end = std::exchange(lock_end_, phy.get_lock_end());
+  const bool follows_strobes =
+      previous_end != RadioInstant::min() && lock_end_ != RadioInstant::min() &&
+      is_within_guard_time(lock_end_, previous_end + profile.get_airtime(get_gapless_strobe_bytes(profile)));
+  if (follows_strobes || responder_.is_dwelling() ||
+      context_.get_control_channel() != channel_ || phy.get_time() < phy.get_ready_time() ||
+      !phy.is_carrier_busy()) {
     remaining_check_count_ = 0;
   } else if (--remaining_check_count_ > 0) {
     schedule_check();

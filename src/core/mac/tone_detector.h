@@ -42,8 +42,7 @@ class ToneDetector {
   std::uint8_t channel_ = kControlChannel;
   /// The scans of the current tone, which alternate between the wake channels.
   std::uint8_t scan_count_ = 0;
-  /// The frames that the receiver has locked on to during the check, and the end of the last.
-  std::uint8_t lock_count_ = 0;
+  /// Phy::get_lock_end() at the previous check.
   RadioInstant lock_end_{};
   RadioInstant tone_started_at_{};
   RadioInstant tone_detected_at_{};

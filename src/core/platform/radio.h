@@ -82,7 +82,8 @@ struct RadioProfile {
   constexpr Duration get_max_strobe_gap() const { return 2 * turnaround + turnaround / 3; }
   /// The shortest sample that cannot miss them.
   constexpr Duration get_sample_window() const { return get_max_strobe_gap() + energy_time; }
-  /// True if a sample is one measurement of energy, outside congestion. Elsewhere that saves little.
+  /// True if a sample is one measurement of energy, outside congestion. Elsewhere that saves
+  /// little.
   constexpr bool has_energy_samples() const { return 2 * energy_time < turnaround; }
   /// With its strobe, a longer preamble would be taken for a tone.
   constexpr Duration get_max_preamble_duration() const {

@@ -40,7 +40,8 @@ Thief::Thief(Adversary& adversary, NodeIndex node, ThiefHardware hardware)
       knowledge.secrets.get_identities().at(context_->own_id), adversary.run_.get_scenario().mesh,
       knowledge.null_observer);
   awake_strobe_duration_ = 2 * environment.settings.profile.get_strobe_period();
-  has_energy_samples_ = environment.is_low_power() && environment.settings.profile.has_energy_samples();
+  has_energy_samples_ =
+      environment.is_low_power() && environment.settings.profile.has_energy_samples();
   full_strobe_duration_ = awake_strobe_duration_ + environment.get_sample_interval();
 }
 

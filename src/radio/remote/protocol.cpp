@@ -119,8 +119,8 @@ struct Layout {
     visit_fields(request.destination, request.channel, request.fallback_channel,
                  request.prefers_alternate_control, request.flow, request.start,
                  request.backoff_slot_count, request.max_backoff_slot_count,
-                 request.max_attempt_count, request.strobe_duration, request.has_short_gaps, request.preamble_duration,
-                 request.attenuation_db, request.frames);
+                 request.max_attempt_count, request.strobe_duration, request.has_short_gaps,
+                 request.preamble_duration, request.attenuation_db, request.frames);
   }
   void visit_field(LoadReport& load) { visit_fields(load.level, load.drain_cost); }
   void visit_field(ReceiverReport& report) { visit_fields(report.sampled_at, report.load); }
