@@ -60,7 +60,11 @@ TEST(InterferenceTest, MeshLeavesTheAlternateChannelAfterTheInterferenceEnds) {
     action = "stop_interference")"));
   std::size_t frame_count = 0;
   mesh.simulation.add_tap([&](const radio::Transmission& transmission) {
-    if (transmission.channel == kAlternateControlChannel) ++frame_count;
+    // Only a radio that uses both channels broadcasts there.
+    if (transmission.channel == kAlternateControlChannel &&
+        FrameType{transmission.bytes[0]} == FrameType::kBroadcastStrobe) {
+      ++frame_count;
+    }
   });
   mesh.simulation.run_until(20s);
   EXPECT_GT(frame_count, 1000U);

@@ -15,8 +15,9 @@ constexpr int kMaxWeakStrobeCount = 6;
 constexpr int kLongSeriesPeriods = 8;
 /// One attempt in this many trusts neither the estimated drift nor the reported load.
 constexpr unsigned kSearchAttemptPeriod = 4;
-/// On a congested channel, one broadcast in this many has no gaps.
-constexpr unsigned kGaplessBroadcastPeriod = 4;
+/// On a congested channel, one request in this many has no gaps. A receiver beyond the congestion
+/// misses most others with its energy samples.
+constexpr unsigned kGaplessPeriod = 4;
 constexpr int kMaxSampleMultiplier = 4;
 /// After this many failures, a neighbour that should be awake is strobed at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
@@ -82,11 +83,8 @@ void DutyCycle::aim_broadcast(BroadcastMode mode, TransmitRequest& request) cons
   if (!is_awake && environment_.is_low_power()) {
     // A sample that senses the last strobe of an interval needs another one to decode.
     request.strobe_duration += environment_.settings.profile.get_max_strobe_period();
-    // A congested channel keeps samples open by itself, and needs the gaps for other strobes. But
-    // a receiver beyond the congestion misses most such strobes with its energy samples.
-    request.has_short_gaps =
-        !scheduler_.is_congested() || (environment_.settings.profile.has_energy_samples() &&
-                                       environment_.draw_index(kGaplessBroadcastPeriod) == 0);
+    // A congested channel keeps samples open by itself, and needs the gaps for other strobes.
+    request.has_short_gaps = environment_.settings.profile.has_energy_samples() ? draw_gapless() : !scheduler_.is_congested();
   }
   if (mode == BroadcastMode::kCongested && !environment_.is_low_power()) {
     request.strobe_duration =
@@ -175,7 +173,9 @@ void DutyCycle::aim_at_sample(const DriftEstimator& drift, std::optional<Instant
   }
   if (!drift.is_exact(*sampled_at)) phase.max_error += period / 2;
 
-  if (profile.has_energy_samples()) return aim_preamble(phase, interval, request);
+  // Long preambles would add to a congestion, in which most receivers have long windows.
+  if (profile.has_energy_samples() && (phase.max_error < profile.turnaround || draw_gapless()))
+    return aim_preamble(phase, interval, request);
 
   // What the window does not cover of that error, the strobe searches. What the error leaves of the
   // window separates the senders that aim at one sample.
@@ -203,6 +203,10 @@ void DutyCycle::aim_preamble(const DriftEstimator::Prediction& phase, Duration i
   request.start = {phase.anchor - search_time / 2 - jitter - profile.turnaround, interval};
   request.backoff_slot_count = 1;
   request.strobe_duration = search_time + jitter + period + profile.turnaround;
+}
+
+bool DutyCycle::draw_gapless() const {
+  return !scheduler_.is_congested() || environment_.draw_index(kGaplessPeriod) == 0;
 }
 
 Duration DutyCycle::choose_sample_window() const {

@@ -71,6 +71,7 @@ class DutyCycle {
   void aim_at_sample(const DriftEstimator& drift, std::optional<Instant> sampled_at,
                      Duration interval, unsigned failure_count, TransmitRequest& request) const;
   int get_sample_multiplier(std::uint8_t load) const;
+  bool draw_gapless() const;
   Duration choose_sample_window() const;
   /// Covers `phase` with preambles, for a receiver that takes energy samples.
   void aim_preamble(const DriftEstimator::Prediction& phase, Duration interval,

@@ -25,7 +25,8 @@ bool ChannelHopper::try_start_measurement(std::uint8_t channel) {
   const RadioInstant now = context_.phy.get_time();
   RadioInstant& measurement_at = jams_[get_control_index(channel)].measurement_at;
   if (context_.settings.visit_interval == Duration{} || now < measurement_at) return false;
-  measurement_at = now + kMeasurementInterval;
+  // Avoiding kControlChannel only helps if the other is much better, so its threshold is lower.
+  measurement_at = now + kMeasurementInterval / (channel == kControlChannel ? 1 : 3);
   return true;
 }
 
