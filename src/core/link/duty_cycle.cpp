@@ -84,7 +84,9 @@ void DutyCycle::aim_broadcast(BroadcastMode mode, TransmitRequest& request) cons
     // A sample that senses the last strobe of an interval needs another one to decode.
     request.strobe_duration += environment_.settings.profile.get_max_strobe_period();
     // A congested channel keeps samples open by itself, and needs the gaps for other strobes.
-    request.has_short_gaps = environment_.settings.profile.has_energy_samples() ? draw_gapless() : !scheduler_.is_congested();
+    request.has_short_gaps = environment_.settings.profile.has_energy_samples()
+                                 ? draw_gapless()
+                                 : !scheduler_.is_congested();
   }
   if (mode == BroadcastMode::kCongested && !environment_.is_low_power()) {
     request.strobe_duration =

@@ -14,6 +14,9 @@ constexpr unsigned kLongSeriesFailureCount = 2;
 /// that a collision causes.
 constexpr int kDownwardStrobePeriods = 2;
 
+/// One unicast without a session in this many strobes for a visit instead of a sample.
+constexpr unsigned kVisitSearchPeriod = 4;
+
 TrafficClass classify_frame(const Neighbor& neighbor, FrameType type) {
   using enum FrameType;
   if (type == kPacket || type == kReceipts || type == kConfirmation || type == kUpdate)
@@ -95,7 +98,15 @@ void Transmitter::send_without_session(NodeId destination, const Burst& frames) 
   TransmitRequest request{.destination = destination, .frames = frames, .has_short_gaps = true};
   request.strobe_duration = environment_.get_sample_interval();
   channels_.draw_data_channels(request);
-  extend_strobe(request);
+  if (environment_.draw_index(kVisitSearchPeriod) == 0) {
+    // Every version of the protocol makes this visit, whatever its samples are.
+    request.prefers_alternate_control = true;
+    request.strobe_duration = kMaxVisitInterval + environment_.settings.profile.get_visit_window();
+  } else {
+    if (environment_.is_low_power())
+      request.preamble_duration = environment_.settings.profile.get_max_preamble_duration();
+    extend_strobe(request);
+  }
   start_transmit(request);
 }
 

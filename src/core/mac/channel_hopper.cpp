@@ -34,7 +34,8 @@ void ChannelHopper::record_tone(std::uint8_t channel) {
   const RadioInstant now = context_.phy.get_time();
   Jam& jam = jams_[get_control_index(channel)];
   // Any tone prolongs a jam, or neighbours near the threshold would disagree on their channels.
-  if (is_jammed(channel) || !jam.tones.try_consume_token(context_.phy.to_node_time(now))) jam.until = now + kJamTime;
+  if (is_jammed(channel) || !jam.tones.try_consume_token(context_.phy.to_node_time(now)))
+    jam.until = now + kJamTime;
   if (channel != kControlChannel) return;
   if (is_jammed(channel)) both_channels_until_ = now + kBothChannelsTime;
   if (context_.is_listening_continuously()) polling_until_ = now + kPollingTime;

@@ -83,10 +83,10 @@ void ToneDetector::handle_timer(bool can_leave) {
   const RadioInstant previous_end = std::exchange(lock_end_, phy.get_lock_end());
   const bool follows_strobes =
       previous_end != RadioInstant::min() && lock_end_ != RadioInstant::min() &&
-      is_within_guard_time(lock_end_, previous_end + profile.get_airtime(get_gapless_strobe_bytes(profile)));
-  if (follows_strobes || responder_.is_dwelling() ||
-      context_.get_control_channel() != channel_ || phy.get_time() < phy.get_ready_time() ||
-      !phy.is_carrier_busy()) {
+      is_within_guard_time(lock_end_,
+                           previous_end + profile.get_airtime(get_gapless_strobe_bytes(profile)));
+  if (follows_strobes || responder_.is_dwelling() || context_.get_control_channel() != channel_ ||
+      phy.get_time() < phy.get_ready_time() || !phy.is_carrier_busy()) {
     remaining_check_count_ = 0;
   } else if (--remaining_check_count_ > 0) {
     schedule_check();
