@@ -37,3 +37,6 @@ A strip of 700 nodes and 7 km with 3 km covered, the pump included; seed 1. Seco
 
 **Cost in a quiet field** (1,500 nodes, 2 seeds): the median current rose from 0.101 to 0.106 mA. The reading p99 was 0.53 and 0.62 s,
 against 0.54 and 0.59 s.
+
+**Wrong guess: a search of a suspect link is too rare to matter.** It often succeeds because a long loss burst has ended, and then kept about 5% of a quiet
+field on both channels. The first exchange on channel 8 now counts for only 3 s.
