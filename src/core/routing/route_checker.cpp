@@ -17,6 +17,8 @@ constexpr Duration kMaxDistrustedCheckInterval = 4min;
 /// Distrust ends after this long unless another path works, so it never cuts a node off for longer.
 constexpr Duration kUnconfirmedDistrustTime = 20s;
 constexpr Duration kUnconfirmedLossyTime = 8s;
+/// Added if the neighbour's advert is implausible too.
+constexpr Duration kFalseAdvertDistrustTime = 40s;
 constexpr Duration kSilentDistrustTime = 10min;
 /// No check can clear a lossy neighbour, so it is tried again after once to twice this time, and
 /// after kLossyDistrustGrowth times as long at each further verdict.
@@ -316,7 +318,9 @@ void RouteChecker::handle_refusal(const Packet& packet) {
   });
   if (entry == entries.end()) return;
   entry->nonce = {};
-  if (entry->confirmation_count > 0) return skip_check(*entry);
+  // Congestion on another path does not excuse an implausible advert.
+  if (entry->confirmation_count > 0 || (entry->is_distrusted() && entry->is_advert_withheld))
+    return skip_check(*entry);
   pause_checks();
   // A refusal that has waited in the congestion also explains the verdict.
   if (entry->is_distrusted())
@@ -432,6 +436,7 @@ void RouteChecker::distrust_neighbor(Suspicion& entry, Verdict verdict) {
   entry.expires_at =
       environment_.get_time() +
       (verdict == Verdict::kLossy ? kUnconfirmedLossyTime : kUnconfirmedDistrustTime);
+  if (entry.is_advert_withheld) entry.expires_at += kFalseAdvertDistrustTime;
   entry.backoff_count = entry.confirmation_count = 0;
   // A lossy neighbour returns on probation.
   entry.loss_score = verdict == Verdict::kLossy ? kLossWeight : 0;

@@ -36,13 +36,14 @@ RouteAdverts SuspicionTable::filter_adverts(const Neighbor& sender, const RouteA
       entry->is_advert_withheld = is_withheld;
       entry->has_retracted |= is_retraction;
     }
-    if (!is_retraction && (is_ignored || (entry != nullptr && entry->is_distrusted()))) {
+    const bool is_distrusted = is_ignored || (entry != nullptr && entry->is_distrusted());
+    if (!is_retraction && (is_distrusted || (is_withheld && has_other_next_hop(sender, advert)))) {
       accepted.push_back({.pump_id = advert.pump_id});
     } else if (!is_withheld) {
       accepted.push_back(advert);
-    } else if (unchecked == nullptr || advert.pump_id == routes_.get_routes()[0].pump_id) {
-      unchecked = &advert;
     }
+    if (is_withheld && (unchecked == nullptr || advert.pump_id == routes_.get_routes()[0].pump_id))
+      unchecked = &advert;
   }
   // One check at a time is enough for a neighbour that lies about every pump.
   const Instant now = environment_.get_time();
@@ -69,6 +70,13 @@ bool SuspicionTable::is_implausible(const Neighbor& sender, const RouteAdvert& a
   return cost + kMinCostGain < baselines.get_baseline(*route) * 3 / 4 ||
          (advert.cost <= kNearPumpCost &&
           baselines.is_implausible(*route, advert.distance.get_sequence()));
+}
+
+bool SuspicionTable::has_other_next_hop(const Neighbor& sender, const RouteAdvert& advert) const {
+  const Route& route = *routes_.find_route(advert.pump_id);
+  NeighborSet others = routes_.find_feasible(route, route.distance);
+  others.erase(sender.index);
+  return !others.empty();
 }
 
 bool SuspicionTable::is_new_candidate(const Neighbor& sender, const RouteAdvert& advert) const {

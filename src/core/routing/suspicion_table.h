@@ -101,6 +101,7 @@ class SuspicionTable {
   bool is_implausible(const Neighbor& sender, const RouteAdvert& advert) const;
   /// True if `advert` lowers the rank of its sender into the best next hops of a stable route.
   bool is_new_candidate(const Neighbor& sender, const RouteAdvert& advert) const;
+  bool has_other_next_hop(const Neighbor& sender, const RouteAdvert& advert) const;
   void query_advert(const Neighbor& sender, NodeId pump_id);
   Suspicion* find_entry(NodeId neighbor_id, NodeId pump_id);
 
