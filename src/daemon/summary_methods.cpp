@@ -62,20 +62,22 @@ Json read_heard_devices(PumpNode& node, Request& request) {
   request.reject_unknown_fields();
 
   const HeardDevices& heard = node.get_summary_exchange().get_heard_devices();
-  const HeardDeviceMap& reporters = heard.get_reporters();
   const auto encode_reporter = [](NodeId id) { return id == kNoNode ? Json() : Json(id); };
   Json full_reporters = Json::array();
   for (const NodeId id : heard.list_full_reporters()) full_reporters.push_back(encode_reporter(id));
   Json devices = Json::array();
-  auto entry = reporters.lower_bound(first_id);
-  for (std::size_t count = 0; count < kPageEntryCount && entry != reporters.end();
-       ++count, ++entry) {
-    const auto [id, reporter] = *entry;
-    if (reporter != id) devices.push_back({id, encode_reporter(reporter)});
-  }
+  Json next_id;
+  heard.get_reporters().visit_entries(first_id, [&](NodeId id, NodeId reporter) {
+    if (devices.size() == kPageEntryCount) {
+      next_id = id;
+    } else if (reporter != id) {
+      devices.push_back({id, encode_reporter(reporter)});
+    }
+    return next_id.is_null();
+  });
   return {{"devices", std::move(devices)},
           {"full_reporters", std::move(full_reporters)},
-          {"next", entry == reporters.end() ? Json() : Json(entry->first)}};
+          {"next", next_id}};
 }
 
 /// The pump may have been revoked since it was listed. Its report is then empty.

@@ -96,22 +96,19 @@ void FreshnessTracker::expect_all_pumps() {
   }
 }
 
-void FreshnessTracker::challenge_pump(Peer& peer) {
+void FreshnessTracker::start_challenge(Peer& peer) {
   const Instant now = context_.clock.get_time();
   peer.contact.challenged_at = now;
   if (!peer.expected_since) peer.expected_since = now;
   has_new_challenge_ = true;
 }
 
-void FreshnessTracker::challenge_pumps(Instant time) {
-  const Instant now = context_.clock.get_time();
-  for (auto& [id, peer] : peers_) {
-    const PumpContact& contact = peer.contact;
-    // A pump that returns shows itself. An open challenge is repeated only for a later `time`.
-    if (contact.heard_at < time && !contact.unreachable_since &&
-        (contact.challenged_at < time || contact.challenged_at < now - 2 * get_timeout()))
-      challenge_pump(peer);
-  }
+void FreshnessTracker::challenge_pump(NodeId pump_id, Instant time) {
+  Peer& peer = peers_.at(pump_id);
+  const PumpContact& contact = peer.contact;
+  // A pump that returns shows itself, and an open challenge since `time` is enough.
+  if (contact.heard_at < time && contact.challenged_at < time && !contact.unreachable_since)
+    start_challenge(peer);
 }
 
 void FreshnessTracker::start_roll_call() {
@@ -133,10 +130,10 @@ void FreshnessTracker::run_timers() {
                             peer.renewal_count < 2;
     if (!is_exact && may_answer && now >= peer.renew_at) {
       peer.renew_at = now + compute_backoff(timeout, peer.renewal_count++, 1h);
-      challenge_pump(peer);
+      start_challenge(peer);
     }
     if (!peer.expected_since && now > peer.received_at + 2 * heartbeat_interval + timeout)
-      challenge_pump(peer);
+      start_challenge(peer);
     if (peer.expected_since && now > *peer.expected_since + std::max(kRollCallTimeout, 2 * timeout))
       contact.unreachable_since = peer.expected_since;
   }

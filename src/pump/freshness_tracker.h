@@ -33,8 +33,8 @@ class FreshnessTracker {
   Duration get_timeout() const;
 
   void handle_summary(const SignedSummary& summary);
-  /// Asks each pump that was last heard before `time` for a new summary.
-  void challenge_pumps(Instant time);
+  /// Asks the pump for a new summary, if it was last heard before `time`.
+  void challenge_pump(NodeId pump_id, Instant time);
   /// Asks every pump for a new summary, which shows all others who is missing.
   void start_roll_call();
   /// Renews inexact bounds, and detects unreachable pumps.
@@ -67,7 +67,7 @@ class FreshnessTracker {
     unsigned renewal_count = 0;
   };
 
-  void challenge_pump(Peer& peer);
+  void start_challenge(Peer& peer);
   void expect_all_pumps();
   void update_bound(Peer& peer, const Summary& summary);
   void record_challenge(Peer& peer, const SignedSummary& summary);

@@ -6,8 +6,8 @@
 #include <map>
 #include <vector>
 
-#include "core/base/types.h"
 #include "pump/pump_limits.h"
+#include "pump/reporter_table.h"
 #include "pump/summary_limits.h"
 
 namespace fieldmesh {
@@ -21,12 +21,15 @@ class HeardDevices {
   using Writer = std::function<void(NodeId id, NodeId reporter)>;
 
   /// `write_device` makes a new or changed entry durable.
-  HeardDevices(HeardDeviceMap stored, Writer write_device)
-      : reporters_(std::move(stored)), write_device_(std::move(write_device)) {
-    for (const auto& [id, reporter] : reporters_) ++entry_counts_[reporter];
+  HeardDevices(const HeardDeviceMap& stored, Writer write_device)
+      : write_device_(std::move(write_device)) {
+    for (const auto& [id, reporter] : stored) {
+      reporters_.set_reporter(id, reporter);
+      ++entry_counts_[reporter];
+    }
   }
 
-  const HeardDeviceMap& get_reporters() const { return reporters_; }
+  const ReporterTable& get_reporters() const { return reporters_; }
   /// Returns the reporters that have reached kMaxSummaryEntryCount, so that further devices of
   /// theirs may be absent. The stored entries show that after a restart too.
   std::vector<NodeId> list_full_reporters() const {
@@ -45,14 +48,11 @@ class HeardDevices {
       set_reporter(id, reporter);
   }
   void add_missing_device(NodeId id) {
-    if (!reporters_.contains(id)) set_reporter(id, kNoNode);
+    if (!reporters_.find_reporter(id)) set_reporter(id, kNoNode);
   }
 
  private:
-  NodeId find_reporter(NodeId id) const {
-    const auto entry = reporters_.find(id);
-    return entry == reporters_.end() ? kNoNode : entry->second;
-  }
+  NodeId find_reporter(NodeId id) const { return reporters_.find_reporter(id).value_or(kNoNode); }
   bool is_full(NodeId reporter) const {
     const auto entry = entry_counts_.find(reporter);
     return entry != entry_counts_.end() && entry->second >= kMaxSummaryEntryCount;
@@ -60,17 +60,17 @@ class HeardDevices {
   void set_reporter(NodeId id, NodeId reporter) {
     // The limit bounds the ids that a stolen pump can invent, without displacing another pump's.
     if (id == kNoNode || (reporter != id && is_full(reporter))) return;
-    if (const auto entry = reporters_.find(id); entry != reporters_.end()) {
+    if (const auto previous = reporters_.find_reporter(id)) {
       // A full reporter stays full.
-      if (entry->second == reporter || (reporter != id && is_full(entry->second))) return;
-      --entry_counts_[entry->second];
+      if (*previous == reporter || (reporter != id && is_full(*previous))) return;
+      --entry_counts_[*previous];
     }
     ++entry_counts_[reporter];
-    reporters_[id] = reporter;
+    reporters_.set_reporter(id, reporter);
     write_device_(id, reporter);
   }
 
-  HeardDeviceMap reporters_;
+  ReporterTable reporters_;
   std::map<NodeId, std::size_t> entry_counts_;  // By reporter.
   Writer write_device_;
 };

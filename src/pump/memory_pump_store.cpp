@@ -16,7 +16,7 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   }
   if (batch.borrowed_ids) borrowed_ids_ = *batch.borrowed_ids;
   if (batch.table_version) table_version_ = batch.table_version;
-  for (const auto& [id, reporter] : batch.heard_devices) heard_devices_[id] = reporter;
+  for (const auto& [id, reporter] : batch.heard_devices) heard_devices_.set_reporter(id, reporter);
   for (const ControllerRow& row : batch.controllers) controllers_[row.id] = row;
   for (const Command& command : batch.commands) {
     const auto [entry, is_new] =
@@ -91,5 +91,14 @@ std::optional<InboxMessage> MemoryPumpStore::read_inbox(InboxCursor cursor) cons
 }
 
 InboxCursor MemoryPumpStore::get_last_inbox_cursor() const { return InboxCursor{messages_.size()}; }
+
+HeardDeviceMap MemoryPumpStore::load_heard_devices() const {
+  HeardDeviceMap devices;
+  heard_devices_.visit_entries(kNoNode, [&devices](NodeId id, NodeId reporter) {
+    devices.emplace_hint(devices.end(), id, reporter);
+    return true;
+  });
+  return devices;
+}
 
 }  // namespace fieldmesh

@@ -19,9 +19,10 @@ SummaryExchange::SummaryExchange(const PumpContext& context, SummarySource sourc
       publisher_(context, std::move(source), signer_, overlay_, freshness_) {
   own_report_.pump_id = context.identity.get_id();
   own_report_.has_checked_table = true;
-  for (const auto& [id, reporter] : heard_devices_.get_reporters()) {
+  heard_devices_.get_reporters().visit_entries(kNoNode, [this](NodeId id, NodeId reporter) {
     if (id == reporter && !context_.is_either_revoked(id)) SummaryExchange::handle_pump(id);
-  }
+    return true;
+  });
 }
 
 void SummaryExchange::handle_segment(NodeId origin, ByteView segment) {
@@ -36,6 +37,7 @@ void SummaryExchange::handle_state_change() {
   });
   overlay_.handle_state_change();
   publisher_.handle_state_change();
+  state_changed_at_ = get_time();
   ++revision_;
 }
 
@@ -125,26 +127,35 @@ bool SummaryExchange::is_listed(NodeId id) const {
          std::ranges::any_of(peers_, [id](const auto& entry) { return entry.second.lists_id(id); });
 }
 
+bool SummaryExchange::is_missing(NodeId id, NodeId reporter) const {
+  if (const auto entry = peers_.find(reporter); entry != peers_.end()) {
+    const Peer& peer = entry->second;
+    const bool has_summary = peer.report.digest.has_value();
+    // The overlay passes on every pump that has a summary. Without one, the reporter itself is
+    // missing, which withholds the answer until its table can be compared.
+    if (id == reporter ? has_summary : !has_summary || peer.lists_id(id)) return false;
+  }
+  return !is_listed(id) && !context_.revocations.is_revoked(id);
+}
+
 std::vector<NodeId> SummaryExchange::list_missing_ids() const {
   std::vector<NodeId> ids;
-  for (const auto& [id, reporter] : heard_devices_.get_reporters()) {
-    if (ids.size() == kMaxMissingIdCount) break;
-    if (const auto entry = peers_.find(reporter); entry != peers_.end()) {
-      const Peer& peer = entry->second;
-      const bool has_summary = peer.report.digest.has_value();
-      // The overlay passes on every pump that has a summary. Without one, the reporter itself is
-      // missing, which withholds the answer until its table can be compared.
-      if (id == reporter ? has_summary : !has_summary || peer.lists_id(id)) continue;
-    }
-    if (!is_listed(id) && !context_.revocations.is_revoked(id)) ids.push_back(id);
-  }
+  heard_devices_.get_reporters().visit_entries(kNoNode, [&](NodeId id, NodeId reporter) {
+    if (is_missing(id, reporter)) ids.push_back(id);
+    return ids.size() < kMaxMissingIdCount;
+  });
   return ids;
 }
 
 void SummaryExchange::update_contacts() {
   freshness_.run_timers();
   const Instant overdue_before = get_time() - 2 * freshness_.get_timeout();
+  const bool is_state_overdue = state_changed_at_ && *state_changed_at_ < overdue_before;
+  if (is_state_overdue) state_changed_at_.reset();
   for (auto& [id, peer] : peers_) {
+    // Stolen pumps may withhold the summary, or the pump may have failed.
+    if (is_state_overdue && peer.report.digest != context_.revocations.get_state().digest)
+      freshness_.challenge_pump(id, get_time());
     const PumpContact& contact = freshness_.get_contact(id);
     if (contact.unreachable_since != peer.report.unreachable_since) {
       ++revision_;
@@ -209,6 +220,8 @@ void SummaryExchange::refresh_reports() {
   }
 }
 
-void SummaryExchange::challenge_pumps(Instant time) { freshness_.challenge_pumps(time); }
+void SummaryExchange::challenge_pumps(Instant time) {
+  for (const auto& [id, peer] : peers_) freshness_.challenge_pump(id, time);
+}
 
 }  // namespace fieldmesh

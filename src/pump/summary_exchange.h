@@ -84,6 +84,7 @@ class SummaryExchange : private OverlayListener {
   void apply_table(Peer& peer, const Summary& summary);
   void apply_status(Peer& peer, const Summary& summary);
   bool is_listed(NodeId id) const;
+  bool is_missing(NodeId id, NodeId reporter) const;
   std::vector<NodeId> list_missing_ids() const;
   void update_contacts();
 
@@ -100,6 +101,8 @@ class SummaryExchange : private OverlayListener {
   bool has_new_ids_ = true;
   std::size_t own_id_count_ = 0;
   Instant check_at_{};
+  /// Set until the pumps that have not shown the new state have been challenged.
+  std::optional<Instant> state_changed_at_;
 };
 
 }  // namespace fieldmesh

@@ -133,6 +133,7 @@ std::map<NodeId, LinkRole> SummaryOverlay::choose_links() {
     }
   }
   std::vector<NodeId> candidates;
+  candidates.reserve(costs.size());
   for (const auto& [id, cost] : costs) candidates.push_back(id);
   std::ranges::stable_sort(candidates, {}, [&costs](NodeId id) { return costs.at(id); });
 

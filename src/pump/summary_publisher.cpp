@@ -104,8 +104,8 @@ void SummaryPublisher::solicit_confirmations() {
   if (awaited_ids_.size() > kMaxSolicitedCount) {
     solicit_at_ = get_time() + kSolicitationStallTime;
   } else {
-    std::ranges::rotate(awaited_ids_,
-                        std::ranges::find_if_not(awaited_ids_, source_.solicit_confirmation));
+    const auto first_unsent = std::ranges::find_if_not(awaited_ids_, source_.solicit_confirmation);
+    std::rotate(awaited_ids_.begin(), first_unsent, awaited_ids_.end());
     solicit_at_ = get_time() + compute_backoff(kMinSummaryTimeout, solicitation_count_++, 1min);
   }
   const auto state_age =

@@ -272,7 +272,7 @@ TEST_P(SummaryExchangeTest, StolenPumpsCannotSuppressASummary) {
   run_rotation(0);
   run_for(1s);
   ASSERT_FALSE(is_copy_current(get_pump(3), get_pump(9)));
-  run_for(600s);
+  run_for(60s);
   EXPECT_TRUE(is_copy_current(get_pump(3), get_pump(9)));
   EXPECT_FALSE(get_pump(3).get_report(NodeId{9}).unreachable_since);
 }
