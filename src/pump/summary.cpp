@@ -60,7 +60,7 @@ SignedSummary sign_summary(const DeviceSigner& signer, const Summary& summary) {
       .write_bytes(summary.digest);
   for (const WallTime time : {summary.signed_at, summary.state_changed_at})
     writer.write_u32(static_cast<std::uint32_t>(time.time_since_epoch() / 1s));
-  for (const AttachmentId& id : {summary.table, summary.status})
+  for (const AttachmentId& id : summary.list_attachments())
     writer.write_bytes(id.hash).write_u24(id.size);
   write_id_list(writer, summary.missing_ids);
   writer.write_u8(summary.challenge_serial);
@@ -85,7 +85,7 @@ std::optional<SignedSummary> parse_summary(NodeId pump_id, SummaryVersion versio
   summary.digest = reader.read_array<StateDigest>();
   for (WallTime* time : {&summary.signed_at, &summary.state_changed_at})
     *time = WallTime{std::chrono::seconds{reader.read_u32()}};
-  for (AttachmentId* id : {&summary.table, &summary.status})
+  for (AttachmentId* id : {&summary.table, &summary.table_patch, &summary.status})
     *id = {reader.read_array<Bytes<16>>(), reader.read_u24()};
   summary.missing_ids = read_id_list(reader);
   summary.challenge_serial = reader.read_u8();
@@ -96,7 +96,8 @@ std::optional<SignedSummary> parse_summary(NodeId pump_id, SummaryVersion versio
   const ByteView changes = reader.read_remaining();
   summary.table_changes.assign(changes.begin(), changes.end());
   if (!reader.is_valid() || summary.missing_ids.size() > kMaxMissingIdCount ||
-      std::max(summary.table.size, summary.status.size) > kMaxAttachmentBytes)
+      std::max({summary.table.size, summary.table_patch.size, summary.status.size}) >
+          kMaxAttachmentBytes)
     return std::nullopt;
   return SignedSummary{std::move(summary), {bytes.begin(), bytes.end()}};
 }

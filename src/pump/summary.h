@@ -53,9 +53,11 @@ struct Summary {
   /// An operator waits for it, so it takes every link at once.
   bool is_urgent = false;
 
-  /// `table_changes` apply to `table`, and the result is for `digest`. Otherwise both are outdated.
+  /// `table_patch` and then `table_changes` apply to `table`, and the result is for `digest`.
+  /// Otherwise all three are outdated.
   bool has_table = false;
   AttachmentId table;
+  AttachmentId table_patch;
   ByteVector table_changes;
   /// A PumpStatus.
   AttachmentId status;
@@ -68,6 +70,7 @@ struct Summary {
   std::vector<NodeId> challenged_ids;
   std::vector<SummaryEcho> echoes;
 
+  std::array<AttachmentId, 3> list_attachments() const { return {table, table_patch, status}; }
   bool operator==(const Summary&) const = default;
 };
 

@@ -90,13 +90,17 @@ void SummaryExchange::handle_link_loss(NodeId /*pump_id*/) { freshness_.start_ro
 
 void SummaryExchange::apply_table(Peer& peer, const Summary& summary) {
   const ByteVector* content = overlay_.get_attachments().find_content(summary.table);
-  if (!summary.has_table || content == nullptr ||
+  const ByteVector* patch = overlay_.get_attachments().find_content(summary.table_patch);
+  if (!summary.has_table || content == nullptr || patch == nullptr ||
       std::exchange(peer.table_version, summary.version) == summary.version)
     return;
   PumpReport& report = peer.report;
-  if (peer.table != summary.table || peer.table_changes != summary.table_changes) {
-    const auto base = apply_table_changes({}, *content);
-    auto table = base ? apply_table_changes(*base, summary.table_changes) : std::nullopt;
+  if (peer.table != summary.table || peer.table_patch != summary.table_patch ||
+      peer.table_changes != summary.table_changes) {
+    std::optional<ConfirmationTable> table{std::in_place};
+    for (const ByteVector* changes : {content, patch, &summary.table_changes}) {
+      if (table) table = apply_table_changes(*table, *changes);
+    }
     if (!table) return;
     has_new_ids_ |=
         !std::ranges::equal(*table, report.controllers, {}, &TableEntry::id, &TableEntry::id);
@@ -107,6 +111,7 @@ void SummaryExchange::apply_table(Peer& peer, const Summary& summary) {
     }
     report.controllers = *std::move(table);
     peer.table = summary.table;
+    peer.table_patch = summary.table_patch;
     peer.table_changes = summary.table_changes;
   }
   has_new_ids_ |= !std::exchange(peer.has_table_of_boot, true);

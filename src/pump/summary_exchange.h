@@ -64,6 +64,7 @@ class SummaryExchange : private OverlayListener {
     PumpReport report;
     /// What `report.controllers` and `report.status` were decoded from.
     AttachmentId table;
+    AttachmentId table_patch;
     ByteVector table_changes;
     AttachmentId status;
     SummaryVersion table_version = 0;

@@ -92,7 +92,7 @@ void SummaryOverlay::store_summary(SignedSummary summary, NodeId source) {
   // A summary that replaces a waiting one takes its token.
   if (pump.forward_at <= now) full_at = std::max(full_at, now) + interval;
   pump.forward_at = full_at - kForwardBurstCount * interval;
-  for (const AttachmentId& id : {summary.summary.table, summary.summary.status})
+  for (const AttachmentId& id : summary.summary.list_attachments())
     attachments_.require_content(id, source);
   pump.latest = std::move(summary);
   for (auto& [peer_id, link] : links_) link.schedule_summary(pump_id);
@@ -172,8 +172,9 @@ void SummaryOverlay::maintain_links() {
 
   std::set<AttachmentId> attachment_ids;
   for (const auto& [id, pump] : pumps_) {
-    if (pump.latest)
-      attachment_ids.insert({pump.latest->summary.table, pump.latest->summary.status});
+    if (!pump.latest) continue;
+    for (const AttachmentId& attachment : pump.latest->summary.list_attachments())
+      attachment_ids.insert(attachment);
   }
   attachments_.retain_only(attachment_ids);
 }

@@ -164,22 +164,38 @@ Instant SummaryPublisher::get_deadline() const {
   return std::min({refresh_at_, poll_at_, publish_at_});
 }
 
-void SummaryPublisher::attach_table() {
-  summary_.table_changes = encode_table_changes(base_table_, table_);
-  summary_.has_table = summary_.table_changes.size() <= kMaxInlineChangeBytes;
-  if (!summary_.has_table) summary_.table_changes.clear();
-  if (!summary_.has_table && is_table_due()) {
-    // Most unconfirmed controllers soon confirm. While they fit in the summary, it lists them.
-    ConfirmationTable confirmed = table_;
-    for (TableEntry& entry : confirmed) entry.value = TableEntry::kConfirmed;
-    const bool has_few_exceptions =
-        encode_table_changes(confirmed, table_).size() <= kMaxInlineChangeBytes / 8;
-    base_table_ = has_few_exceptions ? confirmed : table_;
-    summary_.table = overlay_.get_attachments().add_content(encode_table_changes({}, base_table_));
-    summary_.table_changes = encode_table_changes(base_table_, table_);
-    summary_.has_table = true;
+void SummaryPublisher::replace_table_attachments() {
+  // Most unconfirmed controllers soon confirm. While they fit in one fragment, it lists them.
+  patched_table_ = table_;
+  for (TableEntry& entry : patched_table_) entry.value = TableEntry::kConfirmed;
+  if (encode_table_changes(patched_table_, table_).size() > kMaxStableChangeBytes)
+    patched_table_ = table_;
+  AttachmentExchange& attachments = overlay_.get_attachments();
+  ByteVector patch = encode_table_changes(base_table_, patched_table_);
+  if (patch.size() > std::max<std::size_t>(kMaxInlineChangeBytes, summary_.table.size / 3)) {
+    base_table_ = patched_table_;
+    summary_.table = attachments.add_content(encode_table_changes({}, base_table_));
+    patch.clear();
   }
-  if (summary_.has_table) outdated_since_.reset();
+  summary_.table_patch = attachments.add_content(std::move(patch));
+}
+
+void SummaryPublisher::attach_table() {
+  ByteVector& changes = summary_.table_changes;
+  changes = encode_table_changes(patched_table_, table_);
+  // The result of a rotation must not wait for an attachment, and the next should be one fragment.
+  const std::size_t max_size =
+      is_result_due_ || !awaited_ids_.empty() ? kMaxInlineChangeBytes : kMaxStableChangeBytes;
+  if (changes.size() > max_size && is_table_due()) {
+    replace_table_attachments();
+    changes = encode_table_changes(patched_table_, table_);
+  }
+  summary_.has_table = changes.size() <= kMaxInlineChangeBytes;
+  if (!summary_.has_table) {
+    changes.clear();
+  } else if (changes.size() <= max_size) {
+    outdated_since_.reset();
+  }
 }
 
 void SummaryPublisher::publish_summary() {

@@ -53,6 +53,7 @@ class SummaryPublisher {
   void refresh_status(int pump_count);
   bool is_table_due() const;
   bool is_summary_due(int pump_count) const;
+  void replace_table_attachments();
   void attach_table();
   void publish_summary();
 
@@ -81,9 +82,10 @@ class SummaryPublisher {
   Instant solicit_at_ = kNever;
   unsigned solicitation_count_ = 0;
 
-  /// The last summary, and the content of its two attachments.
+  /// The last summary, and the content of its attachments.
   Summary summary_;
   ConfirmationTable base_table_;
+  ConfirmationTable patched_table_;
   PumpStatus status_;
   std::vector<NodeId> missing_ids_;
   bool is_status_due_ = false;
