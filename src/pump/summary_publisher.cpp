@@ -10,7 +10,7 @@ constexpr Duration kFirstSolicitationTimeout = 2s;
 constexpr Duration kSolicitationStallTime = 400ms;
 /// More unconfirmed controllers than this have not received the key yet, or are cut off.
 constexpr std::size_t kMaxSolicitedCount = 128;
-constexpr unsigned kMaxSolicitationRoundCount = 4;
+constexpr unsigned kMaxSolicitationRoundCount = 8;
 
 }  // namespace
 
@@ -106,7 +106,7 @@ void SummaryPublisher::solicit_confirmations() {
   } else {
     const auto first_unsent = std::ranges::find_if_not(awaited_ids_, source_.solicit_confirmation);
     std::rotate(awaited_ids_.begin(), first_unsent, awaited_ids_.end());
-    solicit_at_ = get_time() + compute_backoff(kMinSummaryTimeout, solicitation_count_++, 1min);
+    solicit_at_ = get_time() + compute_backoff(kMinSummaryTimeout, solicitation_count_++ / 2, 1min);
   }
   const auto state_age =
       context_.wall_clock.get_wall_time() - state_changed_at_.value_or(WallTime{});

@@ -8,10 +8,10 @@ namespace fieldmesh {
 namespace {
 
 /// A neighbour of the pump holds its batch for this time, and for this many frame times more.
-constexpr Duration kMaxConfirmationHold = 500ms;
+constexpr Duration kMaxConfirmationHold = 600ms;
 constexpr int kConfirmationHoldFrameTimes = 400;
 /// The hold halves at this route cost. It falls with every hop, however deep the mesh is.
-constexpr std::uint32_t kHalfHoldRouteCost = 30;
+constexpr std::uint32_t kHalfHoldRouteCost = 10;
 constexpr std::size_t kMaxConfirmationBatchBytes =
     kMaxSegmentBytes - (kMaxSegmentBytes - kConfirmationHeaderBytes) % kConfirmationEntryBytes;
 
