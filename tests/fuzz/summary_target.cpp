@@ -48,8 +48,10 @@ Seeds generate_summary_seeds() {
   Seeds seeds;
   seeds.add_bytes(changes);
   seeds.add_bytes(sign_summary(DeviceSigner(PrivateKey{}), summary).bytes);
-  seeds.add_bytes(
-      encode_pump_status({.host = {.alarms = {{"disk_low"}}}, .open_valves = make_seed_table()}));
+  PumpStatus status;
+  status.host.alarms.emplace().emplace_back("disk_low");
+  status.open_valves = make_seed_table();
+  seeds.add_bytes(encode_pump_status(status));
   seeds.add_bytes(encode_introduction({.certificate = {.id = NodeId{1}, .role = Role::kPump}}));
   seeds.add_bytes(start_confirmation_batch({}));
   for (const LinkMessage::Body& body : std::vector<LinkMessage::Body>{

@@ -55,6 +55,20 @@ TEST_F(FailoverTest, StandbyTakesTheReadingsAndTheOwnerThenGetsEachOnceInOrder) 
   for (const Pump* node : pumps) EXPECT_THAT(list_alarms(*node), IsEmpty());
 }
 
+TEST_F(FailoverTest, ControllerConfirmsAStateToItsStandbyWithoutSeemingMoved) {
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  const SignedOrder order = environment.authority.sign_rotation().value();
+  standby.apply_order(order);
+  controller.apply_order(order);
+  SummaryPublisher& publisher = standby.transport->get_summary_exchange().get_publisher();
+  publisher.refresh_table();
+  ASSERT_FALSE(publisher.get_table().at(0).is_confirmed());
+  send_readings(1);
+  EXPECT_THAT(publisher.get_table(),
+              testing::ElementsAre(TableEntry{kControllerId, TableEntry::kConfirmedAsGuest}));
+}
+
 TEST_F(FailoverTest, AdvertisedButSilentOwnerIsLeftWithinAMinute) {
   path.silent_ids = {kPumpId};
   send_readings(1);

@@ -58,6 +58,16 @@ class ForwardingTest : public testing::Test {
       mesh.run_for(1ms);
     }
   }
+  /// `leaf` confirms a new state, and answers the pump's pings. That must not repair its path.
+  void drop_upward_packets(const NodeDevice& leaf) {
+    mesh.should_drop = [id = leaf.id](const FrameHeader& header) {
+      return header.source == id && header.type == FrameType::kPacket;
+    };
+  }
+  void expect_command_delivery(NodeDevice& leaf) {
+    send_message(pump, leaf);
+    EXPECT_TRUE(run_until_stored(leaf, 2, 2s));
+  }
 
   TestMesh mesh;
   NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
@@ -129,12 +139,13 @@ TEST_F(ForwardingTest, PumpSearchesForAPathThatANewNeighborHasRemoved) {
   NodeDevice& leaf = add_chain(downstream, 2);
   mesh.run_for(kBootSearchTime);
   open_streams(leaf);
+  drop_upward_packets(leaf);
   ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(relay.id)));
   mesh.run_for(100ms);
   // It takes the revoked relay's index in the pump's neighbour table.
   mesh.connect_devices(add_chain(pump, 1).id, downstream.id);
   mesh.run_for(10s);
-  expect_command_before_any_upward_packet(leaf);
+  expect_command_delivery(leaf);
 }
 
 TEST_F(ForwardingTest, CommandPassesARevokedRelayBeyondTheFirstSearchRadius) {
@@ -143,9 +154,10 @@ TEST_F(ForwardingTest, CommandPassesARevokedRelayBeyondTheFirstSearchRadius) {
   NodeDevice& leaf = add_chain(orphan, 2);
   add_bypass_beyond_search_radius(pump, orphan);
   open_streams(leaf);
+  drop_upward_packets(leaf);
   ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(relay.id)));
   mesh.run_for(3s);
-  expect_command_before_any_upward_packet(leaf);
+  expect_command_delivery(leaf);
 }
 
 TEST_F(ForwardingTest, CommandPassesADistantDeadRelayBeyondTheFirstSearchRadius) {
