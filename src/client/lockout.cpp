@@ -359,22 +359,22 @@ Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   counted_at_ = summaries.uptime;
   FIELDMESH_TRY_ASSIGN(Lockout lockout, count_devices(send_request, sites_, query_, revocations,
                                                       summaries, window_start));
-  if (!lockout.is_final()) {
-    // A pump that has just started is still asking the others.
-    lockout.is_pending = std::ranges::any_of(summaries.pumps, [&](const PumpSummary& pump) {
-      return !pump.heard_at && is_challenge_open(summaries, pump) &&
-             summaries.uptime < *started_at_ + summaries.timeout;
-    });
-    return lockout;
-  }
+  // A pump that has just started is still asking the others.
+  lockout.is_pending = summaries.uptime < started_at_.value() + summaries.timeout &&
+                       std::ranges::any_of(summaries.pumps, [&](const PumpSummary& pump) {
+                         return !pump.heard_at && !pump.unreachable_since &&
+                                (!pump.challenged_at || is_challenge_open(summaries, pump));
+                       });
   // A pump that has just been cut off may have missed an order.
+  const bool needs_contact = lockout.is_final() || lockout.is_pending || has_challenged_;
   for (const PumpSummary& pump : summaries.pumps) {
-    if (judge_pump(summaries, pump, window_start) ||
+    if (!needs_contact || judge_pump(summaries, pump, window_start) ||
         is_recently_heard(summaries, pump, window_start))
       continue;
     lockout.unconfirmed_pumps.push_back({{pump.id}, Reason::kCounting});
     lockout.is_pending = true;
   }
+  has_challenged_ = lockout.is_pending;
   if (lockout.is_pending)
     FIELDMESH_TRY(fetch_summaries(send_request, {{"challenge_before_ms", window_start.count()}}));
   return lockout;

@@ -99,6 +99,8 @@ class LockoutWatcher {
   LockoutQuery query_;
   std::optional<Uptime> started_at_;
   Uptime polled_at_{};
+  /// The last answer was pending, so the next one waits for the same challenge.
+  bool has_challenged_ = false;
   /// Those of the last poll_answer().
   std::optional<std::uint64_t> counted_revision_;
   Uptime counted_at_{};
