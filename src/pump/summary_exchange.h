@@ -32,7 +32,7 @@ struct PumpReport : PumpContact {
   bool has_own_confirmation(NodeId controller, const StateDigest& state) const;
 };
 
-class SummaryExchange : private OverlayListener {
+class SummaryExchange final : private OverlayListener {
  public:
   SummaryExchange(const PumpContext& context, SummarySource source, HeardDevices heard_devices);
   SummaryExchange(const SummaryExchange&) = delete;
