@@ -360,7 +360,7 @@ Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   FIELDMESH_TRY_ASSIGN(Lockout lockout, count_devices(send_request, sites_, query_, revocations,
                                                       summaries, window_start));
   // A pump that has just started is still asking the others.
-  lockout.is_pending = summaries.uptime < started_at_.value() + summaries.timeout &&
+  lockout.is_pending = summaries.uptime < started_at_.value() + 2 * summaries.timeout &&
                        std::ranges::any_of(summaries.pumps, [&](const PumpSummary& pump) {
                          return !pump.heard_at && !pump.unreachable_since &&
                                 (!pump.challenged_at || is_challenge_open(summaries, pump));

@@ -130,7 +130,10 @@ void FreshnessTracker::run_timers() {
                             peer.renewal_count < 2;
     if (!is_exact && may_answer && now >= peer.renew_at) {
       peer.renew_at = now + compute_backoff(timeout, peer.renewal_count++, 1h);
+      // A repetition does not make an overdue pump look newly asked.
+      const std::optional<Instant> first_challenged_at = contact.challenged_at;
       start_challenge(peer);
+      if (first_challenged_at) contact.challenged_at = first_challenged_at;
     }
     if (!peer.expected_since && now > peer.received_at + 2 * heartbeat_interval + timeout)
       start_challenge(peer);
