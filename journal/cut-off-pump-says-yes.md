@@ -12,3 +12,5 @@ with several clients a probe may always be open.
 carry up to 20 times as many probes as before while one is open. A farm with one pump sends none.
 
 **Test.** `test_api_of_a_cut_off_pump_does_not_say_yes`.
+
+The exchange between all pairs has since been replaced by [an overlay](summary-overlay.md).

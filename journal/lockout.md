@@ -68,3 +68,5 @@ Simulated `full_40000.toml`, shortened to 120 s, before the wake-up wave:
 
 So the answer trails the last adoption by 34 to 35 s, of which 30 s is the reading interval. The last row
 extrapolates from 90 s, which probably include summaries that are sent only once.
+
+The exchange between all pairs has since been replaced by [an overlay](summary-overlay.md).

@@ -47,3 +47,22 @@ So it means silent for longer than a keepalive interval at the time of the order
 
 ## Measurements
 
+Simulated, one seed each, with the brief's density and load, a revocation handed over in a corner, and the first version of this design:
+
+| Field | Last adoption | `lockout_s` | Frames per node, before and after | Charge per node | Reading p99 during the rotation |
+| --- | --- | --- | --- | --- | --- |
+| 1,500 nodes, 3 pumps | 0.56 s | 1.7 s | 6.5, 6.6 | 10.2, 10.3 mC | 0.44, 0.42 s |
+| 5,000 nodes, 2 pumps | 0.9 s | 3.8 s | 8.5, 11.9 | 12.4, 14.5 mC | 0.86, 0.98 s |
+| 2,400 nodes, 24 pumps, 1 Mbit/s, 15% loss | 1.1 s | 9.8 s | 11.2, 17.9 | 22.0, 29.3 mC | 2.8, 1.3 s |
+
+The last two "after" figures include route checks that the "before" build did not make, about 4 and 11 frames per node, so they overstate this design's cost.
+
+A trace of those runs showed three things:
+
+- Each pump had its confirmations 2 to 3 s after the order. A few dozen came only after a ping. In one cell, holds of 0.5 s that halve at cost 30 gave 6.8 s, and 0.3 or 0.9 s that halve at cost 10 both gave 2.6 s.
+  That is one seed, so the choice of 0.6 s and 10 is a guess within that range.
+- The guess that a rotation takes one frame from each pump was wrong: controllers that joined late stayed in the inline changes, and made it two or three. With 24 pumps six hops apart,
+  the pumps' radios then took 7 s for the flood. Stable changes now move into a patch attachment.
+- After a cold start, each of 24 pumps published about 24 summaries, most of them while it still knew few pumps.
+
+**A failure.** A pump that was cut off in its first seconds showed another as `counting` for ever, because each repeated challenge restarted the timeout.
