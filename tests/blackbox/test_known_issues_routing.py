@@ -160,3 +160,9 @@ def test_sinkhole_does_not_stop_honest_traffic(bin_directory: Path, tmp_path: Pa
 @mark_known_issue("a refill competes with the backlog of an overloaded pump")
 def test_overloaded_pump_is_refilled_before_the_scenario_ends(bin_directory: Path) -> None:
     check_violations(run_simulation(bin_directory, "--random", 3014296), "pump_refill")
+
+
+@mark_known_issue("thieves and failed-over controllers take the air that an overloaded pump leaves")
+def test_light_pump_beside_an_overloaded_one_delivers_on_time(bin_directory: Path) -> None:
+    for seed in (252, 188):
+        check_violations(run_simulation(bin_directory, "--random", seed), "traffic_flows")

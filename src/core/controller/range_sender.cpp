@@ -15,7 +15,8 @@ constexpr Duration kUnorderedTimeSlice = 10s;
 constexpr Duration kFirstStandbyInterval = 40s;
 /// Two thirds of the reading interval, so the backlog shrinks.
 constexpr Duration kStandbyInterval = 20s;
-/// The backlog of a failover at the usual reading interval. Pacing would make a longer one late.
+/// The backlog of a failover at the usual reading interval. A longer one is paced only on a
+/// path with queueing, because that makes it late.
 constexpr std::uint8_t kMaxPacedBacklogCount = 4;
 /// A slower handshake has crossed many relays or a queue.
 constexpr Duration kMaxUnpacedRoundTrip = 1s;
@@ -168,8 +169,12 @@ void RangeSender::send_next_segment() {
     session_.send_segment(SegmentType::kProbe, get_head(), {});
     return window_.record_send();
   }
-  if (!send_message(get_sent_count(), SegmentPriority::kNormal)) return;
-  if (context_.pump_id == outbox_.get_standby_id()) pace_standby_messages();
+  const bool is_standby = context_.pump_id == outbox_.get_standby_id();
+  const bool can_wait = is_standby && get_backlog_count() > kMaxPacedBacklogCount;
+  if (!send_message(get_sent_count(),
+                    can_wait ? SegmentPriority::kDiscardable : SegmentPriority::kNormal))
+    return;
+  if (is_standby) pace_standby_messages();
   if (is_range_open_) return window_.record_send();
   ++early_count_;
   session_.ignore_last_reject();  // The pump cannot open it before the page.
@@ -177,11 +182,16 @@ void RangeSender::send_next_segment() {
 
 void RangeSender::pace_standby_messages() {
   const SequenceNumber next = get_head().sequence + get_sent_count() + 1;
-  if (next <= paced_begin_ || get_backlog_count() > kMaxPacedBacklogCount) return;
+  if (next <= paced_begin_ || !may_pace_backlog()) return;
   if (paced_count_ == 0 && !window_.is_path_queueing()) return;
   if (paced_count_ > 0) --paced_count_;
   const bool is_first = std::exchange(paced_begin_, next) == SequenceNumber{};
   paced_until_ = context_.clock.get_time() + (is_first ? kFirstStandbyInterval : kStandbyInterval);
+}
+
+/// A long backlog of an overloaded owner must not delay the standby's own controllers.
+bool RangeSender::may_pace_backlog() const {
+  return get_backlog_count() <= kMaxPacedBacklogCount || window_.is_path_queueing();
 }
 
 std::size_t RangeSender::get_backlog_count() const {
@@ -192,7 +202,7 @@ std::size_t RangeSender::get_backlog_count() const {
 Instant RangeSender::get_send_time() const {
   if (!has_unsent_segment()) return kNever;
   const Instant time = is_range_open_ ? window_.get_send_time() : Instant{};
-  const bool is_paced = !is_page_due() && get_backlog_count() <= kMaxPacedBacklogCount &&
+  const bool is_paced = !is_page_due() && may_pace_backlog() &&
                         get_head().sequence + get_sent_count() >= paced_begin_;
   return is_paced ? std::max(time, paced_until_) : time;
 }

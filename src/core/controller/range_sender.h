@@ -78,6 +78,7 @@ class RangeSender {
   Instant get_send_time() const;
   /// Delays the message after the one that is being sent to a standby, if the path is slow.
   void pace_standby_messages();
+  bool may_pace_backlog() const;
   /// Returns false if a later answer has overtaken this one.
   bool record_answer(std::uint16_t echo, bool is_behind);
   /// Takes a request for the current page.
