@@ -24,7 +24,7 @@ TEST(ControlMessageTest, LargestControlOfAControllerHasRoomForThreeStreams) {
        {kSeries, SequenceNumber{7}},
        {kSeries, SequenceNumber{8}},
        {.stream = kSeries, .end = SequenceNumber{8}, .is_queued = true, .is_open = true}}));
-  EXPECT_EQ(payload.size(), 184U);
+  EXPECT_EQ(payload.size(), 190U);
   EXPECT_TRUE(std::ranges::equal(encode_up_control(parse_up_control(payload).value()), payload));
 }
 

@@ -56,7 +56,7 @@ void ReversePaths::learn_path(NodeId id, std::uint8_t serial, const Neighbor& ne
 void ReversePaths::grow_sets() {
   const std::size_t old_size = entries_.size() / kSetCount;
   const std::size_t new_size =
-      std::clamp<std::size_t>(2 * old_size, 1, storage_.size() / kSetCount);
+      std::min<std::size_t>(std::max<std::size_t>(2 * old_size, 1), storage_.size() / kSetCount);
   if (new_size == old_size) return;
   entries_ = storage_.first(new_size * kSetCount);
   for (std::size_t set_index = kSetCount; set_index-- > 0;) {

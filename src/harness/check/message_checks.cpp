@@ -92,7 +92,7 @@ bool is_needless_copy(const Evidence& evidence, const MessageRecord& message, No
   const GroundTruth& truth = evidence.truth;
   const auto is_honest = [&](NodeIndex former_pump) { return truth.is_honest(former_pump, time); };
   return message.kind == TrafficKind::kReading && message.ack_time < time &&
-         !message.has_passed_standby() &&
+         !message.has_passed_standby &&
          !truth.has_had_pump(message.source, pump, message.ack_time) &&
          truth.count_disk_losses(message.source, message.send_time, time) == 0 &&
          std::ranges::all_of(truth.list_former_pumps(message.source, ScenarioTime::min(), time),

@@ -27,6 +27,7 @@ void update_record(MessageRecord& message, const HistoryEvent& event) {
       (event.node == message.destination || event.is_standby) && event.detail == message.digest) {
     if (!event.is_standby)
       message.final_delivery_time = std::min(message.final_delivery_time, event.time);
+    message.has_passed_standby |= event.is_standby && event.time <= message.ack_time;
     message.is_unordered |= event.is_unordered;
     message.delivery_time = std::min(message.delivery_time, event.time);
     if (message.outcome == SendOutcome::kUnconfirmed) message.outcome = SendOutcome::kAccepted;

@@ -29,12 +29,13 @@ struct MessageRecord {
   TrafficKind kind{};
   /// Some disk of the destination stored it as MessageKind::kUnordered.
   bool is_unordered = false;
+  /// A standby has stored it. Its sender may then lack the receipt of an earlier owner.
+  bool has_passed_standby = false;
 
   bool is_accepted() const { return outcome == SendOutcome::kAccepted; }
   bool is_delivered() const { return delivery_time != kMaxTime; }
   /// True if only a standby has stored it.
   bool awaits_owner() const { return is_delivered() && final_delivery_time == kMaxTime; }
-  bool has_passed_standby() const { return delivery_time < final_delivery_time; }
   bool is_acknowledged() const { return ack_time != kMaxTime; }
   bool has_failed() const { return failure_time != kMaxTime; }
   NodeIndex get_controller() const { return kind == TrafficKind::kReading ? source : destination; }
