@@ -51,8 +51,33 @@ An origin now ignores its first timeouts on a long route, and a long check takes
 **The simulated thief flooded by accident.** It renumbers its firmware's frames, so no confirmation ever listed them, and the firmware repeated each packet without end: 516,000
 packets among 12 nodes, far beyond its stated fifth of the airtime. The old exemption hid that. It now translates confirmations. A deliberate flood has the same effect, and is not solved.
 
+**Asking about every falling rank.** Against forged beacons, a node asked for a route update whenever a beacon lowered a near-best neighbour's rank. Ranks fall all the time at 15% loss: 2,400 nodes
+with 12 pumps drew a median of 0.51 mA instead of 0.33. The rule now applies only within 2.5 transmissions of the pump.
+
+**The wrong checks were refused.** A relay's budget for checks went to the many nodes upstream, and not to the dropper's neighbour, whose verdict is the one that matters. With
+a reserve for requests of few hops, the worst of `insiders_600` fell from 130 s to 49 s.
+
+## Results
+
+| Scenario | Seeds | Readings p99, maximum (s) | Slowest command (s) |
+| --- | --- | --- | --- |
+| Ten sinkholes among 3,333 nodes, before | 1 | 155, 160; 69% undelivered | 103; 14% undelivered |
+| The same, now | 4101 to 4105 | 1.0 to 9.1, 13 to 31 | 9.8 |
+| `scenarios/insiders_600.toml`, simulated | 1 to 6 | 8 to 23, 15 to 49 | 16 |
+| The same on real processes, on a busy host | 4101 | 22, **66** | 19 |
+| 2,400 nodes on `gfsk-1m` at 15% loss; a sinkhole with other attacks 500 m from each pump, four more in between, a revocation and restarts | 1, 2 | **31**, **77** and 15, 44 | 10 |
+
+Seeds 4101 to 4105 were first run before the last three changes, and 4101 was used to judge one of them.
+
+**Cost in a quiet field.** With 1,000 nodes, no check is sent after the cold start. The median current went from 0.1053 to 0.1055 mA, and the readings' p99 from 0.7 to 0.5 s, both
+within the spread of seeds. A cold start takes up to 170 requests. When all 8 pumps of 2,000 nodes are off for 10 minutes, frames rise by 7% and the median current from 0.30 to 0.34 mA; the backlog clears at the same time.
+
+**Random scenarios.** Of 300 from seed 9,100,000, with the new attacks and no exemption for insiders, five have late messages: 9100090 (a yard), 9100206, 9100241 and 9100297 (strips), all with thieves, and 9100140. None
+adopts late. They were not traced. Seed 1513 stays late with salts, flags and bypasses switched off; see [the strips](late-messages-on-strips.md).
+
 ## Not solved
 
 - A relay that poses as congested, when every other path leads back through its neighbour. Only a retraction would reveal the long way round, and in a real overload every relay of a chain would retract.
 - The relays before a selective dropper sample the same packets, so some distrust an honest next hop for a few minutes. A notice from the relay that has rerouted would prevent that, but a thief could send it too.
+- A sinkhole that also forges link acknowledgements two hops from a pump, at 15% loss. Its route updates rarely arrive and the relays around it refuse checks, so some of its neighbours take over a minute to distrust it.
 - Eight selective droppers beside one pump make a few readings take 30 to 50 s each time that a salt or verdict expires.
