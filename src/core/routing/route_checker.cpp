@@ -37,6 +37,7 @@ constexpr std::ptrdiff_t kMaxUnconfirmedCount = 2;
 constexpr Cost kFullRateCost = 24 * kUnitCost;
 constexpr int kMaxCheckTokenCount = 60;
 constexpr int kMaxCheckDelayFactor = 3;
+constexpr std::uint8_t kMaxRepeatCount = 3;
 constexpr std::uint8_t kLossWeight = 2;
 constexpr std::uint8_t kLossyScore = 2 * kLossWeight;
 /// The honest relays before a dropping one fail a check or two, until its predecessor avoids it.
@@ -412,8 +413,12 @@ void RouteChecker::handle_timeout(Suspicion& entry) {
 void RouteChecker::skip_check(Suspicion& entry) {
   const bool was_comparison = entry.check == Check::kComparison;
   entry.is_other_path_working = false;
-  if (!entry.is_distrusted())
-    return schedule_check(entry, Check::kNone, take_check_interval(entry));
+  if (!entry.is_distrusted()) {
+    // The neighbour need not repeat its advert, which would start the next check.
+    const bool is_repeated = entry.is_advert_withheld && entry.backoff_count < kMaxRepeatCount;
+    return schedule_check(entry, is_repeated ? Check::kFirst : Check::kNone,
+                          take_check_interval(entry));
+  }
   if (was_comparison && entry.verdict == Verdict::kSilent)
     return schedule_check(entry, Check::kRepeated, {});
   if (was_comparison) {
@@ -465,7 +470,7 @@ void RouteChecker::trust_neighbor(Suspicion& entry) {
   entry.verdict = Verdict::kTrusted;
   entry.expires_at = environment_.get_time() + kSuspicionMemory;
   entry.backoff_count = entry.refusal_count = entry.confirmation_count = 0;
-  entry.is_other_path_working = false;
+  entry.is_other_path_working = entry.is_advert_withheld = false;
   schedule_check(entry, Check::kNone, {});
   suspicions_.pending_query = {entry.neighbor_id, entry.get_pump_id()};
 }

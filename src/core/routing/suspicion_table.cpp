@@ -33,7 +33,9 @@ RouteAdverts SuspicionTable::filter_adverts(const Neighbor& sender, const RouteA
     Suspicion* entry = find_entry(sender.id, advert.pump_id);
     if (entry != nullptr) {
       entry->advert = advert;
-      entry->is_advert_withheld = is_withheld;
+      // A plausible advert does not undo an implausible one that has failed its check.
+      entry->is_advert_withheld =
+          is_withheld || (entry->is_advert_withheld && entry->is_distrusted());
       entry->has_retracted |= is_retraction;
     }
     const bool is_distrusted = is_ignored || (entry != nullptr && entry->is_distrusted());
