@@ -65,7 +65,7 @@ itself three times, and a plausible advert in between no longer clears the suspi
 | Scenario | Seeds | Readings p99, maximum (s) | Slowest command (s) |
 | --- | --- | --- | --- |
 | Ten sinkholes among 3,333 nodes, before | 1 | 155, 160; 69% undelivered | 103; 14% undelivered |
-| The same, now | 4101 to 4105 | 1.0 to 9.1, 13 to 31 | 9.8 |
+| The same, now | 5201 to 5205 | 0.8 to 1.6, 14 to 27 | 18 |
 | `scenarios/insiders_600.toml`, simulated | 1 to 6 | 8 to 23, 15 to 49 | 16 |
 | The same on real processes, on a busy host | 4101 | 22, **66** | 19 |
 | The same, with four plain sinkholes | 4102 | 21, 31 | 8.5 |
