@@ -109,6 +109,22 @@ TEST_F(ValveAssessmentTest, CloseOrCancelInAnEarlierStepHolds) {
   EXPECT_EQ(assess_history().result, WateringResult::kOverridden);
 }
 
+TEST_F(ValveAssessmentTest, FailsafeOfAnEarlierOpenPreventsLaterOpens) {
+  for (const ValveOutcome outcome : {ValveOutcome::kAbandoned, ValveOutcome::kLateAbandoned}) {
+    for (const std::string& request_id : {make_batch_prefix(run_, 0) + "2/0", std::string()}) {
+      history_.clear();
+      add_command(ValveAction::kOpen, outcome, request_id);
+      EXPECT_FALSE(assess_history().is_retryable) << request_id;
+      EXPECT_EQ(assess_history().result, WateringResult::kInterrupted) << request_id;
+      // An open that preceded the report stays in progress, so that a pause closes it.
+      add_own_open(ValveOutcome::kApplied);
+      EXPECT_TRUE(assess_history().is_in_progress) << request_id;
+      history_.back().valve_outcome = ValveOutcome::kInterrupted;
+      EXPECT_FALSE(assess_history().is_retryable) << request_id;
+    }
+  }
+}
+
 TEST_F(ValveAssessmentTest, ResumedValveIsPartial) {
   add_own_open(ValveOutcome::kInterrupted);
   add_own_open(ValveOutcome::kElapsed);

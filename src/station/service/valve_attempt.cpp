@@ -28,7 +28,7 @@ WateringResult classify_outcome(ValveOutcome outcome, ValveAssessment& assessmen
     case ValveOutcome::kInterrupted:
       assessment.is_retryable = true;
       return WateringResult::kInterrupted;
-    case ValveOutcome::kAbandoned:  // The fail-safe may stand for an operator's close.
+    case ValveOutcome::kAbandoned:
       return WateringResult::kInterrupted;
     case ValveOutcome::kCancelled:
     case ValveOutcome::kPrecedesOtherPump:
@@ -68,9 +68,11 @@ ValveAssessment assess_valve(const ProgramRun& run, std::size_t batch_index,
   const Command* last_open = nullptr;
   bool is_overridden = false;
   bool has_interruption = false;
+  bool has_failsafe = false;
   for (const Command& command : history) {
     const ValveCommandStatus status = make_valve_status(command);
     const bool is_open = status.command.action == ValveAction::kOpen;
+    has_failsafe |= is_open && get_latest_outcome(command) == ValveOutcome::kAbandoned;
     if (is_open && command.request_id.starts_with(batch_prefix)) {
       last_open = &command;
       ++assessment.attempt_count;
@@ -91,6 +93,10 @@ ValveAssessment assess_valve(const ProgramRun& run, std::size_t batch_index,
       assessment.result = WateringResult::kPartial;
   } else if (is_overridden) {
     return {.result = WateringResult::kOverridden, .attempt_count = assessment.attempt_count};
+  } else if (has_failsafe && assessment.is_retryable) {
+    // A close at another pump is reported as the fail-safe, so no open of this run may follow one.
+    assessment.is_retryable = false;
+    assessment.result = WateringResult::kInterrupted;
   } else if (has_interruption && assessment.result == WateringResult::kMissed) {
     assessment.result = WateringResult::kInterrupted;
   }
