@@ -48,7 +48,7 @@ std::string describe_valve_command(const Json& command) {
     text += ", expires " + format_local_time(command.at("expires_us"));
   if (command.at("closed_by") == "duration") text += ", closed at the end of its duration";
   if (command.at("closed_by") == "restart") text += ", closed by a restart of the controller";
-  if (command.at("closed_by") == "failsafe") text += ", closed by the controller's fail-safe";
+  if (command.at("closed_by") == "failsafe") text += ", closed by the fail-safe or a standby";
   // Only a queued command can be the subject of `valve cancel --message-id`.
   if (command.at("state") == "queued")
     text += ", message id " + command.at("message_id").get<std::string>();
