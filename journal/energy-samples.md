@@ -47,4 +47,13 @@ On a congested channel, senders mostly keep their gaps and receivers their long 
 | Before (seed 1) | 0.105 | 0.275 | 0.18 | 0.38 |
 | After (seeds 1, 2) | 0.094 | 0.288, 0.297 | 0.11, 0.13 | 0.26, 0.33 |
 
-The preambles cost the relays what the samples save them. Readings beside [hostile transmitters](wake-scans.md) became slower. 40,000 nodes were not measured.
+One pump's 3,333 nodes, seeds 201 and 202:
+
+| | Median, mA | p99, mA | Reading p99, s | Command p99, s |
+| --- | --- | --- | --- | --- |
+| Before (one seed, and earlier upper layers) | 0.110 | 0.354 | 0.87 | 0.87 |
+| After (chosen) | 0.099, 0.098 | 0.418, 0.400 | 0.60, 0.68 | 0.78, 0.72 |
+| Also retries as far apart as before | 0.097, 0.098 | 0.385, 0.351 | 0.76, 0.68 | 0.82, 0.85 |
+
+The preambles cost the relays more than the samples save them, so the p99 misses its target of 0.30 mA. The last row is
+[a patch](energy-samples.patch) for commit `34a34c07`. It costs commands up to 0.13 s, and with it `ThiefThatRenumbersFramesRelaysEachPacketOnce` counted 100 duplicates, one too many. Readings beside [hostile transmitters](wake-scans.md) became slower. 40,000 nodes were not measured.
