@@ -53,3 +53,5 @@ a majority of its listed controllers. The first two rows of the table remain, an
 | Every empty pump waits for a majority of its site list, or for 8 controllers | The installation guide gives each pump its list first. The first controllers of every new farm would then report nothing until `confirm-restore`, although 0.3.0 serves them. |
 | Wait only if the site list is old | The list has no time, so that a recovered authority writes identical files, and copying resets the file's. |
 | Store readings, but send no opens | The thief's readings are still stored, and an installer cannot test the first valve. |
+
+An independent review found a fourth, which is left to try: a separate signed commissioning file that expires. It would let a new farm serve its first controller, and make every later empty pump wait.

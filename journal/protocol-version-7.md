@@ -11,9 +11,10 @@ the reservations would have been guesses.
 
 | In version 7 | Still to change in it |
 | --- | --- |
-| Inventory and range requests | Standby holders in the inventory, and standbys in the assignment table |
-| Valve requests and statuses, outside the message stream | A standby's closes without opens; `CommandPolicy` already distinguishes them |
-| Packed orders, and the digest of a state with over 8,192 ids | Duty keys, and a key that an order makes final |
-| Guard times in medium access | A second control channel, and a network id in strobes |
-| | Routes to a few pumps only, summaries along a tree, and merged confirmations |
-| | The frames that discover and fetch a firmware image, which must then stay frozen |
+| Inventory and range requests, with standby holders | Duty keys, for which orders reserve 4 flag bits |
+| Valve requests and statuses, outside the message stream | Settings, for which segment types `0x38` to `0x3F` are reserved |
+| Packed orders that name a final key | An acknowledgement for a whole burst, if the backlog's rate needs it |
+| A second control channel, a network tag and energy samples | |
+| Introductions in the neighbour handshake | |
+| Route scopes, route checks, the summary overlay and merged confirmations | |
+| The frames that discover and fetch a firmware image, which stay frozen after the release | |
