@@ -60,7 +60,7 @@ def test_overdue_valve_reaches_every_channel(station, broker, run_fieldmesh, run
 
 
 def list_backups(directory):
-    return sorted(path for path in directory.glob("pump1-auto-*Z"))
+    return sorted(path for path in directory.glob("pump1-auto-*Z") if "partial" not in path.name)
 
 
 def test_backups_rotate_and_a_missing_disk_raises_an_alarm(station, tmp_path):

@@ -129,8 +129,9 @@ def test_node_that_was_off_follows_the_mesh_to_another_protocol(local_mesh, sign
     for node_id in (PUMP, RELAY):
         wait_until(lambda: get_firmware_status(local_mesh, node_id)["state"] == "running")
         local_mesh.stop_node(node_id, signal.SIGTERM)
-        program, *options = local_mesh.get_daemon_command(node_id)
-        local_mesh.nodes[node_id] = local_mesh.start_process(f"{program}-next", *options)
+        _, *options = local_mesh.get_daemon_command(node_id)
+        program = local_mesh.bin_directory.parent / "test_bin/fieldmeshd-next"
+        local_mesh.nodes[node_id] = local_mesh.start_process(program, *options)
 
     board.power_on()
     board.wait_for_event("image_stored 11")
