@@ -224,6 +224,20 @@ TEST(CoprocessorTest, BusyCarrierDoesNotDelayTheFrameOfAScheduledBroadcast) {
   EXPECT_EQ(measure_start_time(true), measure_start_time(false));
 }
 
+TEST(CoprocessorTest, BroadcastThatIsDelayedPastItsEndFinishesItsPaddedStrobeFirst) {
+  TestField field(TestField::make_clique(2));
+  field.medium.start_transmit(0, make_broadcast(0));
+  field.run_for(200us);
+  TransmitRequest request = make_broadcast(1, kDataChannel);
+  request.start = {{}, 1us};
+  request.strobe_duration = 1us;
+  request.has_short_gaps = true;
+  EXPECT_EQ(field.run_request(1, request).status, TransmitStatus::kSent);
+  ASSERT_EQ(field.records.size(), 3U);
+  EXPECT_GE(field.records[2].start_time - field.records[1].start_time,
+            kGfsk2m.turnaround + kGfsk2m.get_min_countdown());
+}
+
 TEST(CoprocessorTest, BackoffIsUniformInSlots) {
   TestField field(TestField::make_clique(1));
   TransmitRequest request = make_broadcast(0);

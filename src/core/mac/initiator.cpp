@@ -197,7 +197,10 @@ void Initiator::start_sending() {
   } else {
     phase_ = Phase::kCountingDown;
     const RadioProfile& profile = context_.profile;
-    phase_end_ += profile.get_min_countdown() + profile.get_airtime(kBroadcastStrobeBytes);
+    // A broadcast that starts too late has only one strobe, which may be padded.
+    phase_end_ = profile.get_min_countdown() +
+                 std::max(phase_end_ + profile.get_airtime(kBroadcastStrobeBytes),
+                          now + profile.get_airtime(get_broadcast_strobe_bytes()));
     send_broadcast_strobe();
   }
 }
