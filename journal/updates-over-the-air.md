@@ -50,7 +50,11 @@ victim falls from over 2,000 frames in 300 s to under 300.
 
 | Field | Staged: median, last | Charge: mean, p99, most | Reading p99 | Rotation |
 | --- | --- | --- | --- | --- |
+| 10,000 nodes, 3 pumps, 67 hops | 238 s, 294 s | 138, 228, 502 mC | 1.6 s | 0.9 s |
 | 4,000 nodes, 2 pumps, 110 hops | 273 s, 368 s | 151, 272, 546 mC | 2.2 s | 1.6 s |
+
+Both rows predate the short energy samples. With those, two runs of 40,000 nodes aborted in the medium's check for overlapping frames, so there is no figure for that size.
+A beacon that a busy channel delays past its end started its frame during its padded strobe, which trips the same check. That is fixed, but the runs were not repeated.
 
 On the strip of 1,000 nodes, the reading p99 rose from 0.83 s to 1.2 s during an update. The mean charge is 1.6 times the floor, and a node that serves two
 others exceeds 200 mC. A field that has never had an update sends no update frame. One that holds an image sends an advert an hour, by calculation 0.0007 mA.
