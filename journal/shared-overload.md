@@ -130,5 +130,8 @@ owner that is offered seven times its capacity is dead for a minute, so its cont
 | A long backlog to a standby is paced while its path queues | not recorded | 516 s |
 | It is also discardable (kept, with the pacing) | 203 s | 376 s |
 
+Those rows apply both rules from a backlog of 5. The two pumps of `journal/failover.md` then had 174 late readings in one whole run, so the rules now start at 16, which a failover at the usual
+reading interval does not reach.
+
 The two tests now run these seeds without attacks, interference and standbys, which is weaker. `test_light_pump_beside_an_overloaded_one_delivers_on_time` is the expected
 failure for the whole scenarios. Untried: a standby that paces foreign controllers through its receipts, and an end of the failover as soon as the owner answers.

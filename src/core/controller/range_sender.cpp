@@ -15,9 +15,10 @@ constexpr Duration kUnorderedTimeSlice = 10s;
 constexpr Duration kFirstStandbyInterval = 40s;
 /// Two thirds of the reading interval, so the backlog shrinks.
 constexpr Duration kStandbyInterval = 20s;
-/// The backlog of a failover at the usual reading interval. A longer one is paced only on a
-/// path with queueing, because that makes it late.
+/// The backlog of a failover at the usual reading interval. Pacing would make a longer one late.
 constexpr std::uint8_t kMaxPacedBacklogCount = 4;
+/// A backlog of this length is late anyway, or comes from a client that sends far more often.
+constexpr std::size_t kMinYieldingBacklogCount = 16;
 /// A slower handshake has crossed many relays or a queue.
 constexpr Duration kMaxUnpacedRoundTrip = 1s;
 
@@ -170,7 +171,7 @@ void RangeSender::send_next_segment() {
     return window_.record_send();
   }
   const bool is_standby = context_.pump_id == outbox_.get_standby_id();
-  const bool can_wait = is_standby && get_backlog_count() > kMaxPacedBacklogCount;
+  const bool can_wait = is_standby && get_backlog_count() >= kMinYieldingBacklogCount;
   if (!send_message(get_sent_count(),
                     can_wait ? SegmentPriority::kDiscardable : SegmentPriority::kNormal))
     return;
@@ -191,7 +192,8 @@ void RangeSender::pace_standby_messages() {
 
 /// A long backlog of an overloaded owner must not delay the standby's own controllers.
 bool RangeSender::may_pace_backlog() const {
-  return get_backlog_count() <= kMaxPacedBacklogCount || window_.is_path_queueing();
+  return get_backlog_count() <= kMaxPacedBacklogCount ||
+         (get_backlog_count() >= kMinYieldingBacklogCount && window_.is_path_queueing());
 }
 
 std::size_t RangeSender::get_backlog_count() const {
