@@ -206,7 +206,8 @@ class NodeClient:
     def handle_message(self, item: Event) -> None:
         time_s = self.recorder.get_time(item["time_us"])
         fields = {"t": time_s, "source": item["source"], "message_id": item["message_id"]}
-        if name := DELIVERY_EVENTS.get(item["kind"]):
+        name = "standby_copy" if item["kind"] == "standby" else DELIVERY_EVENTS.get(item["kind"])
+        if name:
             self.record_event(name, **fields, **describe_payload(bytes.fromhex(item["payload"])))
         else:
             self.record_event("valve_deliver" if self.is_pump else "valve_run", **fields)
