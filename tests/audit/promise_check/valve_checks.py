@@ -63,7 +63,14 @@ def check_run_count(history: History, valve: Valve, opening: Opening) -> Iterato
         and report["duration_s"] == request["duration_s"]
         and (command.request is None or command.request in opening.attempts)
     ]
-    if len(runs) + len(denials) > len(opening.attempts):
+    # A later retry without a reply has made a command that no request names.
+    unanswered_count = sum(
+        retry["request_id"] == request["request_id"] and "command" not in retry
+        for retry in valve.requests
+        if retry not in opening.attempts
+    )
+    duplicate_count = sum(report["state"] == "duplicate" for report in denials)
+    if len(runs) + len(denials) > len(opening.attempts) + min(unanswered_count, duplicate_count):
         yield Violation("V3", f"it ran despite {denials}", sample)
 
 
