@@ -135,3 +135,5 @@ reading interval does not reach.
 
 The two tests now run these seeds without attacks, interference and standbys, which is weaker. `test_light_pump_beside_an_overloaded_one_delivers_on_time` is the expected
 failure for the whole scenarios. Untried: a standby that paces foreign controllers through its receipts, and an end of the failover as soon as the owner answers.
+
+With that threshold, and after the shorter samples had landed, the slowest reading of seed 188 took 508 s again. So most of the gain above is lost, or was chance.

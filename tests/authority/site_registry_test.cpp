@@ -39,7 +39,8 @@ TEST_F(SiteRegistryTest, ReassignsAControllerOnlyIfTheRosterNamesAPump) {
 TEST_F(SiteRegistryTest, HoldsTheLargestNetworkAndRefusesOneMoreDevice) {
   std::string rows = "1,pump,Weir,0,0\n";
   for (int id = 6; id <= 253'952; ++id)
-    rows += fmt::format("{},{},,9,9,{}\n", id, id < 133 ? "pump" : "controller", id < 133 ? "" : "1");
+    rows +=
+        fmt::format("{},{},,9,9,{}\n", id, id < 133 ? "pump" : "controller", id < 133 ? "" : "1");
   EXPECT_EQ(apply_rows(rows).value().added_count, 253'947U);
   EXPECT_THAT(get_error_message(apply_rows("1,pump,Weir,0,0\n300000,controller,,9,9,1\n")),
               HasSubstr("253953 unrevoked devices; the limit is 253952"));
