@@ -130,10 +130,11 @@ owner that is offered seven times its capacity is dead for a minute, so its cont
 | A long backlog to a standby is paced while its path queues | not recorded | 516 s |
 | It is also discardable (kept, with the pacing) | 203 s | 376 s |
 
-Those rows apply both rules from a backlog of 5. The two pumps of `journal/failover.md` then had 174 late readings in one whole run, so the rules now start at 16, which a failover at the usual
+Those rows apply both rules from a backlog of 5. The two pumps of `journal/failover.md` then had 174 late readings in one whole run, the slowest after 260 s, so the rules now start at 16, which a failover at the usual
 reading interval does not reach.
 
 The two tests now run these seeds without attacks, interference and standbys, which is weaker. `test_light_pump_beside_an_overloaded_one_delivers_on_time` is the expected
 failure for the whole scenarios. Untried: a standby that paces foreign controllers through its receipts, and an end of the failover as soon as the owner answers.
 
-With that threshold, and after the shorter samples had landed, the slowest reading of seed 188 took 508 s again. So most of the gain above is lost, or was chance.
+With that threshold, and after the shorter samples had landed, the slowest reading of seed 188 took 508 s again. On that code a threshold of 5 gives 389 s, but with the seed's present attacks 551 s against 527 s. So neither threshold is
+shown to be better. A shortened run of the two pumps had 834 late readings with the threshold of 16, the slowest after 213 s, so the rules were not the cause of the 174.
