@@ -39,14 +39,12 @@ Refusing the right-hand cases means that no pump starts or restarts without the 
 **Cost.** Identity version 3, which 0.2.0 cannot read, for a pump that is provisioned after a revocation. Such a pump waits if a
 revocation was signed and never submitted. An emptied pump that reaches only one of its listed controllers and no other node needs `confirm-restore`.
 
-**Test.** `tests/blackbox/test_outdated_pump.py` and `QuarantineTest`. The remaining case is the expected failure
-`test_empty_pump_refuses_a_thief_that_no_record_names`.
+**Test.** `tests/blackbox/test_outdated_pump.py` and `QuarantineTest`.
 
 **Narrowed.** [Every start now waits for witnesses](safe-start.md), so a rolled-back pump needs a whole quorum of thieves, and an emptied one with a site list needs
-a majority of its listed controllers. The first two rows of the table remain, and `status` then says that the revocations are unconfirmed. The expected failure is now
-`test_empty_pump_with_an_old_site_list_refuses_a_thief_with_an_empty_disk`.
+a majority of its listed controllers. The first two rows of the table remain, and `status` then says that the revocations are unconfirmed.
 
-**Options for the second row,** none of them built:
+**Options for the second row:**
 
 | Option | Why not |
 | --- | --- |
@@ -54,4 +52,12 @@ a majority of its listed controllers. The first two rows of the table remain, an
 | Wait only if the site list is old | The list has no time, so that a recovered authority writes identical files, and copying resets the file's. |
 | Store readings, but send no opens | The thief's readings are still stored, and an installer cannot test the first valve. |
 
-An independent review found a fourth, which is left to try: a separate signed commissioning file that expires. It would let a new farm serve its first controller, and make every later empty pump wait.
+An independent review found a fourth: a separate signed commissioning file that expires. It would let a new farm serve its first controller, and make every later empty pump wait.
+
+**Third fix.** The site list now has the date of its writing, and that expires after 7 days. A separate file would break every installation that copies only the identity and the list. A signature adds
+nothing, because whoever can edit the pump's files can also run `confirm-restore`. The objection to a time in the list was that a repeated command should write the same file, and a date keeps that within a day.
+The row that remains needs the list, the theft, the revocation and the loss of the disk within one week.
+
+A close that is sent while the pump waits stores a record of that controller, so the next start did not count as empty, and the thief alone was a majority. `station.unconfirmed` now also says that the pump has only waited.
+
+**Cost.** A new pump with a list of more than a week, or one of 0.3.0, serves only from its eighth controller, a majority or another pump on, unless it gets a new list.

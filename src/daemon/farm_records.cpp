@@ -10,8 +10,20 @@
 namespace fieldmesh::daemon {
 namespace {
 
+/// For how many days after the day of its writing a site list lets a pump start a new farm.
+constexpr std::chrono::days kSiteListLifetime{7};
+
+/// A date after tomorrow means that a clock is wrong, so the age of the list is unknown.
+bool is_expired(const SiteList& list) {
+  if (!list.written_on) return true;
+  const auto age =
+      std::chrono::floor<std::chrono::days>(std::chrono::system_clock::now() - *list.written_on);
+  return age > kSiteListLifetime || age < -std::chrono::days(1);
+}
+
 FarmRecords convert_farm_records(const SiteList& list) {
-  FarmRecords records{{list.revoked_ids.begin(), list.revoked_ids.end()}};
+  FarmRecords records{.revoked_ids = {list.revoked_ids.begin(), list.revoked_ids.end()},
+                      .is_expired = is_expired(list)};
   for (const Site& site : list.sites) {
     records.revoked_ids.insert(site.replaced_ids.begin(), site.replaced_ids.end());
     if (site.is_spare) records.spare_ids.insert(site.id);

@@ -1,6 +1,12 @@
 #include "daemon/restore_handler.h"
 
 namespace fieldmesh::daemon {
+namespace {
+
+/// The content of the unconfirmed marker of an empty pump that has not served a controller.
+constexpr std::string_view kWaitingMarker = "waiting\n";
+
+}  // namespace
 
 RestoreHandler::RestoreHandler(DataDirectory& directory, station::SqlitePumpStore& store,
                                PumpNode& node, CommandMethods& commands, bool is_replaced,
@@ -17,7 +23,9 @@ RestoreHandler::RestoreHandler(DataDirectory& directory, station::SqlitePumpStor
   has_detected_restore_ = is_replacement_pending_ || directory_.is_restored();
   if (is_replacement_pending_) store_.get_disk_loss_log().report_replacement();
   store_.start_cursor_range();
-  node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records));
+  node_.get_quarantine().start_quarantine(
+      directory_.is_restored(), std::move(records),
+      /*was_empty=*/read_file(get_unconfirmed_marker_path()).value_or("") == kWaitingMarker);
   load_unconfirmed_marker();
   if (!is_replacement_pending_) return;
   node_.handle_restore();
@@ -54,8 +62,10 @@ std::filesystem::path RestoreHandler::get_unconfirmed_marker_path() const {
 void RestoreHandler::load_unconfirmed_marker() {
   Quarantine& quarantine = node_.get_quarantine();
   // A disk that refuses the marker also stores no controller.
-  if (quarantine.has_started_empty())
-    std::ignore = write_file_atomically(get_unconfirmed_marker_path(), "");
+  if (quarantine.has_started_empty()) {
+    std::ignore = write_file_atomically(get_unconfirmed_marker_path(),
+                                        quarantine.is_active() ? kWaitingMarker : "");
+  }
   std::error_code ignored_error;
   has_unconfirmed_marker_ = std::filesystem::exists(get_unconfirmed_marker_path(), ignored_error);
   if (has_unconfirmed_marker_) quarantine.distrust_stored_controllers();

@@ -1,5 +1,7 @@
 #include "host/site_list.h"
 
+#include <fmt/chrono.h>
+
 #include "host/json_view.h"
 
 namespace fieldmesh {
@@ -93,6 +95,12 @@ SiteList convert_site_list(JsonView document) {
   for (const JsonView site : sites) list.sites.push_back(read_site(site));
   if (document.contains("root_key"))
     list.root_key = parse_hex_field<RootPublicKey>(document, "root_key");
+  if (document.contains("written_on")) {
+    const Result<CalendarTime> date =
+        parse_calendar_time("written_on", read_field<std::string>(document, "written_on"));
+    if (!date) throw std::invalid_argument("written_on must be a date such as 2027-01-08");
+    list.written_on = *date;
+  }
   return list;
 }
 
@@ -127,6 +135,8 @@ void from_json(const Json& json, Site& site) { site = read_site(json); }
 Result<> save_site_list(const std::filesystem::path& path, const std::vector<Site>& sites,
                         const Json& authority_fields) {
   Json document = create_document(kSiteListFormat);
+  // A date without a time, so that a repeated command writes the same file.
+  document["written_on"] = fmt::format("{:%F}", fmt::gmtime(std::chrono::system_clock::now()));
   document.update(authority_fields);
   document["sites"] = sites;
   return write_file_atomically(path, document.dump(1) + '\n');

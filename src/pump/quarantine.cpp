@@ -21,10 +21,11 @@ constexpr std::size_t kMaxHeldSegmentCount = 1024;
 
 }  // namespace
 
-void Quarantine::start_quarantine(bool is_restored, FarmRecords records) {
+void Quarantine::start_quarantine(bool is_restored, FarmRecords records, bool was_empty) {
   records_ = std::move(records);
   is_restored_ = is_restored;
-  has_started_empty_ = !is_restored && list_controllers_(/*includes_moved=*/true).empty();
+  has_started_empty_ =
+      !is_restored && (was_empty || list_controllers_(/*includes_moved=*/true).empty());
   started_at_ = poll_at_ = context_.clock.get_time();
   is_confirmed_ = false;
   has_lost_disk_ = false;
@@ -32,7 +33,7 @@ void Quarantine::start_quarantine(bool is_restored, FarmRecords records) {
   digest_.reset();
   refresh_state();
   is_active_ =
-      is_restored || is_outdated_ ||
+      is_restored || is_outdated_ || has_lost_disk_ ||
       (!has_started_empty_ && (!electorate_.empty() || context_.revocations.is_missing_orders()));
   publish_confirmation();
 }
@@ -128,6 +129,9 @@ void Quarantine::refresh_state() {
   is_outdated_ = lacks_known_revocation();
   witness_ids_.clear();
   select_electorate();
+  // A spare has no electorate until it has the order that moves controllers to it.
+  if (has_started_empty_ && records_.is_expired && !electorate_.empty())
+    is_active_ = has_lost_disk_ = true;
   solicited_id_ = kNoNode;
   solicitation_round_count_ = 0;
   solicit_at_ = started_at_ + kFirstSolicitationDelay;
@@ -220,6 +224,7 @@ void Quarantine::evaluate_witnesses() {
   // The pump continues where its first boot stopped.
   is_active_ = false;
   has_started_empty_ = true;
+  records_.is_expired = false;
   select_electorate();
   poll_at_ = {};
   publish_confirmation();

@@ -26,6 +26,8 @@ struct FarmRecords {
   std::map<NodeId, NodeId> provisioned_pumps;
   /// A spare may have been switched on once, and be in storage again.
   std::set<NodeId> spare_ids;
+  /// The list is too old to show that the farm is new, or that it has every revocation.
+  bool is_expired = false;
 };
 
 struct QuarantineStatus {
@@ -63,7 +65,9 @@ class Quarantine {
   /// Lets the other pumps of `summaries` be witnesses.
   void set_summary_exchange(SummaryExchange& summaries) { summaries_ = &summaries; }
   /// Discards all witnesses. `is_restored` is true if the store is known to be a copy.
-  void start_quarantine(bool is_restored, FarmRecords records = {});
+  /// `was_empty` is true if every earlier boot has waited since the store was empty. A controller
+  /// in that store has only been sent a close.
+  void start_quarantine(bool is_restored, FarmRecords records = {}, bool was_empty = false);
   /// An earlier boot has started empty, and none has confirmed its state since. So the controllers
   /// in the store may all be thieves: their majority ends the wait, but confirms nothing.
   void distrust_stored_controllers() { distrusts_store_ = true; }
@@ -119,7 +123,8 @@ class Quarantine {
   bool is_confirmed_ = true;
   bool is_restored_ = false;
   bool has_started_empty_ = false;
-  /// It has started empty, and a controller has shown that the farm is not new.
+  /// It has started empty, and a controller or the age of the site list shows that the farm is not
+  /// new.
   bool has_lost_disk_ = false;
   bool distrusts_store_ = false;
   /// A borrowed controller that has shown the loss of the disk. Its own pump can confirm instead.

@@ -1,11 +1,12 @@
 """A pump whose disk predates a revocation uses every other record of it."""
 
 import base64
+import json
 import os
 import shutil
+from datetime import UTC, datetime, timedelta
 
 import pytest
-from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import LEAF, PUMP, RELAY, ROSTER, THIEF, wait_until
 
 
@@ -133,14 +134,52 @@ def test_spares_that_were_switched_on_once_are_not_waited_for(station):
     station.deliver_readings(b"after the restart")
 
 
-@mark_known_issue("the thief looks like the first controller of a new farm")
-def test_empty_pump_with_an_old_site_list_refuses_a_thief_with_an_empty_disk(local_mesh):
-    pump = start_pump(local_mesh, sites=local_mesh.network / "identities/sites.json")
+def write_dated_site_list(mesh, age_days):
+    """Returns a site list that lacks the revocation. It has no date if `age_days` is None."""
+    document = json.loads((mesh.network / "identities/sites.json").read_text())
+    document.pop("written_on", None)
+    if age_days is not None:
+        document["written_on"] = str(datetime.now(UTC).date() - timedelta(days=age_days))
+    path = mesh.directory / "dated-sites.json"
+    path.write_text(json.dumps(document))
+    return path
+
+
+@pytest.mark.parametrize("age_days", [8, None, -3])
+def test_empty_pump_with_an_old_site_list_refuses_a_thief_with_an_empty_disk(
+    local_mesh, run_on_node, age_days
+):
+    give_order_to_relay(local_mesh, run_on_node)
+    pump = start_pump(local_mesh, sites=write_dated_site_list(local_mesh, age_days))
+    expect_only_honest_readings(local_mesh, run_on_node, pump, (RELAY, LEAF))
+
+
+def test_empty_pump_still_refuses_a_thief_after_a_close_and_a_restart(local_mesh, run_on_node):
+    site_list = write_dated_site_list(local_mesh, age_days=3650)
+    give_order_to_relay(local_mesh, run_on_node)
+    start_pump(local_mesh, sites=site_list)
     local_mesh.start_nodes(THIEF)
-    local_mesh.connect_client(THIEF).send_message(b"stolen")
-    wait_until(lambda: pump.read_inbox() or local_mesh.get_status(PUMP)["quarantined"])
-    if pump.read_inbox():
-        raise KnownIssueError("the pump has stored the reading of one of its three controllers")
+    shutil.copy(site_list, local_mesh.get_data_directory(PUMP) / "sites.json")
+    run_on_node(PUMP, "valve", "close", THIEF, "--wait", "--timeout=90")
+    for node_id in (PUMP, THIEF):
+        local_mesh.stop_node(node_id)
+
+    pump = start_pump(local_mesh, sites=site_list)
+    local_mesh.start_nodes(THIEF)
+    wait_until(lambda: local_mesh.get_status(THIEF)["routes"])
+    run_on_node(THIEF, "send", "stolen", "--wait", "--timeout=6", expected_status=1)
+    assert pump.read_inbox() == []
+
+
+def test_new_site_list_lets_a_waiting_pump_serve_its_first_controller(local_mesh, run_on_node):
+    start_pump(local_mesh, sites=write_dated_site_list(local_mesh, age_days=30))
+    assert local_mesh.get_status(PUMP)["quarantined"]
+    local_mesh.stop_node(PUMP)
+
+    pump = start_pump(local_mesh, sites=write_dated_site_list(local_mesh, age_days=6))
+    local_mesh.start_nodes(RELAY)
+    run_on_node(RELAY, "send", "first", "--wait", "--timeout=90")
+    assert pump.read_inbox() == [b"first"]
 
 
 def test_new_pump_waits_for_the_revocations_before_its_issue(
