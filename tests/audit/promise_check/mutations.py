@@ -18,15 +18,20 @@ def list_intervals(history: History, state: str) -> Iterator[tuple[Event, list[E
                 yield from ((answer, intervals, i) for i in intervals if i["state"] == state)
 
 
-def list_last_readings(history: History) -> list[Event]:
-    """Returns the deliveries of the last two readings of the controller that sent the last one."""
-    deliveries = [
+def list_reading_deliveries(history: History) -> list[Event]:
+    """Returns the ordered deliveries between honest nodes."""
+    return [
         delivery
         for delivery in history.by_type["deliver"]
         if history.sends[delivery["message"]]["kind"] == "reading"
         and history.final.stolen.isdisjoint((delivery["node"], delivery["source"]))
         and not delivery.get("unordered")
     ]
+
+
+def list_last_readings(history: History) -> list[Event]:
+    """Returns the deliveries of the last two readings of the controller that sent the last one."""
+    deliveries = list_reading_deliveries(history)
     ends = deliveries[-1]["node"], deliveries[-1]["source"]
     return [d for d in deliveries if (d["node"], d["source"]) == ends][-2:]
 
@@ -52,7 +57,22 @@ def create_rerun(opening: Opening, time_s: float) -> Event:
 
 
 def drop_last_reading(history: History) -> None:
-    history.events.remove(list_last_readings(history)[-1])
+    """Selects a reading whose absence neither a lost disk nor a second copy can explain."""
+    copies = history.by_type["deliver"] + history.by_type["standby_copy"]
+    copy_counts = Counter(copy["message"] for copy in copies)
+    receivers = {ack["message"]: ack.get("receiver") for ack in history.by_type["ack"]}
+    history.events.remove(
+        next(
+            delivery
+            for delivery in reversed(list_reading_deliveries(history))
+            if copy_counts[delivery["message"]] == 1
+            and receivers.get(delivery["message"]) == delivery["node"]
+            and not any(
+                history.has_lost_disk(node, history.sends[delivery["message"]]["t"])
+                for node in (delivery["node"], delivery["source"])
+            )
+        )
+    )
 
 
 def repeat_last_reading(history: History) -> None:
