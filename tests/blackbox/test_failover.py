@@ -2,6 +2,7 @@
 
 import csv
 import json
+import subprocess
 import time
 
 import pytest
@@ -25,6 +26,13 @@ def list_standbys(run_fieldmesh):
 def export_texts(station, *arguments):
     lines = station.run_command("export", *arguments).stdout.splitlines()
     return sorted(row["text"] for row in csv.DictReader(lines))
+
+
+def list_endings(station, *pump_ids):
+    directories = [station.mesh.get_data_directory(pump_id) for pump_id in pump_ids]
+    command = [station.get_command()[0], "export", "--irrigation", "-d", *directories]
+    text = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    return [(row["end_reason"], row["ended_by"]) for row in csv.DictReader(text.splitlines())]
 
 
 def test_standby_serves_a_dead_pumps_controllers_until_it_returns(
@@ -65,6 +73,7 @@ def test_standby_serves_a_dead_pumps_controllers_until_it_returns(
     assert station.get_reading_texts("standby=true") == ["during"]
     assert export_texts(station, "--standby") == ["during"]
     assert "standby" in station.run_command("coverage", "--site", RELAY).stdout
+    assert list_endings(station, OLD_PUMP) == [("unknown", "")] * 2
 
     local_mesh.start_nodes(OLD_PUMP)
     wait_until(lambda: "failover_active" not in station.get_alarms())
@@ -73,6 +82,8 @@ def test_standby_serves_a_dead_pumps_controllers_until_it_returns(
     assert [line.split()[-1] for line in lines if "(valve)" not in line] == ["before", "during"]
     merged_texts = export_texts(station, "-d", local_mesh.get_data_directory(OLD_PUMP))
     assert merged_texts == ["before", "during"]
+    wait_until(lambda: list_endings(station, OLD_PUMP) == [("close", "unknown")] * 2)
+    assert list_endings(station, OLD_PUMP, PUMP) == [("close", "operator")] * 2
     open_valve(run_on_node, OLD_PUMP)
 
 

@@ -8,7 +8,7 @@ import time
 import pytest
 import test_programs
 import test_station_mqtt
-from local_mesh import LEAF, RELAY, THIEF, wait_until
+from local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 from program_support import make_definition, read_irrigation_export
 
 broker = test_station_mqtt.broker
@@ -52,6 +52,36 @@ def test_export_agrees_with_the_controllers(logs, station):
     assert station.get_json("irrigation?to=2020-01-01")["waterings"] == []
     merged = station.run_command("export", "--irrigation", "-d", station.directory).stdout
     assert len(list(csv.DictReader(io.StringIO(merged)))) == 3
+
+
+def list_endings(station):
+    return [(row["end_reason"], row["ended_by"]) for row in read_irrigation_export(station)]
+
+
+def test_restored_pump_does_not_call_a_closed_valve_running(station, run_on_node, tmp_path):
+    station.deliver_readings(b"before the open")
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration=20m", "--wait")
+    station.deliver_readings(b"after the report of the open")
+    assert list_endings(station) == [("running", "")]
+    station.run_command("backup", tmp_path / "backup")
+    run_on_node(PUMP, "valve", "close", RELAY, "--wait")
+    station.deliver_readings(b"after the report of the close")
+    [original] = read_irrigation_export(station)
+    station.mesh.stop_node(PUMP)
+    station.mesh.stop_node(RELAY)
+
+    station.run_command("restore", tmp_path / "backup")
+    assert list_endings(station) == [("unknown", "")]
+    station.mesh.start_nodes(PUMP)
+    assert list_endings(station) == [("unknown", "")]
+
+    # The refill has the report of the close, but the backup lacks its requester.
+    station.mesh.connect_client(PUMP).call_method("confirm_restore")
+    station.mesh.start_nodes(RELAY)
+    station.deliver_readings(b"after the refill")
+    assert list_endings(station) == [("close", "unknown")]
+    [restored] = read_irrigation_export(station)
+    assert float(restored["minutes"]) == pytest.approx(float(original["minutes"]), abs=0.05)
 
 
 def test_token_is_limited_to_its_blocks(logs, station, broker):

@@ -35,15 +35,13 @@ void write_csv(Reader&& reader, const SiteIndex& sites, const CodecSet& codecs) 
 void write_irrigation_csv(const std::vector<PumpDirectory>& directories, const SiteIndex& sites,
                           const QueryParameters& parameters) {
   std::map<std::tuple<NodeId, StreamId, SequenceNumber>, Watering> copies;
-  for (const PumpDirectory& directory : directories) {
-    for (const Watering& watering : query_waterings(directory, sites, parameters)) {
-      Watering& copy = copies
-                           .try_emplace({watering.controller, watering.message_id.stream,
-                                         watering.message_id.sequence},
-                                        watering)
-                           .first->second;
-      if (copy.end_reason == "unknown" || copy.end_reason == "running") copy = watering;
-    }
+  for (const Watering& watering : query_waterings(directories, sites, parameters)) {
+    Watering& copy = copies
+                         .try_emplace({watering.controller, watering.message_id.stream,
+                                       watering.message_id.sequence},
+                                      watering)
+                         .first->second;
+    if (copy.end_reason == "unknown") copy = watering;
   }
   std::multimap<WallTime, const Watering*> waterings;
   for (const auto& [key, watering] : copies) waterings.emplace(watering.opened_at, &watering);

@@ -232,7 +232,7 @@ HttpResponse serve_irrigation(StationContext& station, const HttpRequest& reques
   const auto sites = station.sites.get_snapshot().index;
   Json waterings = Json::array();
   for (const Watering& watering :
-       query_waterings(station.directory, *sites, request.parameters, kMaxWateringCount))
+       query_waterings({&station.directory, 1}, *sites, request.parameters, kMaxWateringCount))
     waterings.push_back(encode_watering(watering, *sites));
   return make_json_response({{"waterings", std::move(waterings)}});
 }

@@ -16,14 +16,15 @@ struct Watering {
   bool is_exact = true;
   std::string_view end_reason;
   std::string requested_by;
-  /// Empty unless another command has ended it.
+  /// Empty unless another command has ended it; "unknown" if no directory has that command.
   std::string ended_by;
 };
 
 /// `parameters` are `site`, `from` and `to`, which select by the time of opening. Returns the
-/// waterings of each controller in order of acceptance. Throws beyond `max_count`.
-std::vector<Watering> query_waterings(const PumpDirectory& directory, const SiteIndex& sites,
-                                      const QueryParameters& parameters,
+/// waterings of each directory and controller in order of acceptance. Throws if one directory has
+/// more than `max_count`.
+std::vector<Watering> query_waterings(std::span<const PumpDirectory> directories,
+                                      const SiteIndex& sites, const QueryParameters& parameters,
                                       std::size_t max_count = SIZE_MAX);
 
 Json encode_watering(const Watering& watering, const SiteIndex& sites);
