@@ -18,3 +18,8 @@ The first merge reported `orders_authentic` 40 times, because one machine's cloc
 its nodes seemed to learn an order before it was signed. With that skew corrected the same records pass.
 The runs of `de87254` were meant to cut power inside a rotation too, and were timed a few seconds late.
 From `70daacf` on, all four machines lost power.
+
+## Failover and the new storage, at 4,000 nodes
+
+**Question.** SIGKILL keeps unsynced writes, and the simulator's power loss uses neither files nor SQLite. Do a standby's copies, the owner's catch-up and the range
+reconciliation keep every promise when a whole machine loses its unsynced writes during a rotation? The run is `scenarios/host_power_loss_4000.toml`, on four machines of 8 cores and a fifth for the medium.
