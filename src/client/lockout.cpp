@@ -80,20 +80,26 @@ bool is_challenge_open(const PumpSummaries& summaries, const PumpSummary& pump) 
   return !pump.unreachable_since && pump.challenged_at > summaries.uptime - summaries.timeout;
 }
 
-/// True if `pump` has shown its state since `window_start`. Its table for a new state may have been
-/// on its way by then, which saves a round trip after each order.
+/// True if `pump` has shown its state during the question.
 bool is_recently_heard(const PumpSummaries& summaries, const PumpSummary& pump,
-                       Uptime window_start) {
-  return pump.heard_at >= window_start || (pump.table_received_at >= window_start &&
-                                           pump.heard_at >= window_start - summaries.timeout);
+                       const QuestionWindow& window) {
+  return pump.heard_at >= window.start ||
+         (window.accepts_table_in_flight && pump.table_received_at >= window.start &&
+          pump.heard_at >= window.start - summaries.timeout);
+}
+
+/// True if the table of `pump` has every contact of the silence time before the order.
+bool has_listened_before_order(const PumpSummaries& summaries, const PumpSummary& pump) {
+  return pump.has_state && pump.has_table && pump.listening_since &&
+         *pump.listening_since + summaries.silence_time <= find_order_time(summaries);
 }
 
 /// Returns nullopt if `pump` has confirmed, however long ago.
 std::optional<UnconfirmedDevice> judge_pump(const PumpSummaries& summaries, const PumpSummary& pump,
-                                            Uptime window_start) {
+                                            const QuestionWindow& window) {
   const std::optional<Timestamp> heard_at = summaries.to_timestamp(pump.heard_at);
   const bool is_overdue = pump.challenged_at && !is_challenge_open(summaries, pump) &&
-                          !is_recently_heard(summaries, pump, window_start);
+                          !is_recently_heard(summaries, pump, window);
   if (pump.unreachable_since || !pump.has_summary || is_overdue) {
     const bool was_silent =
         pump.unreachable_since &&
@@ -113,6 +119,7 @@ Result<> count_controllers(const RequestSender& send_request, const PumpSummarie
                            const PumpSummary& pump, bool is_pump_silent, Tally& controllers) {
   const std::optional<Timestamp> heard_at = summaries.to_timestamp(pump.heard_at);
   const std::optional<Timestamp> order_time = find_order_time(summaries);
+  const bool has_listened = has_listened_before_order(summaries, pump);
   for (Json first_id = 1; !first_id.is_null();) {
     const Json request{{"method", "summary"}, {"pump", pump.id}, {"first", first_id}};
     FIELDMESH_TRY_ASSIGN(const Json page, send_request(request));
@@ -131,7 +138,7 @@ Result<> count_controllers(const RequestSender& send_request, const PumpSummarie
       const Timestamp last_seen_at = decode_timestamp(entry.at(1));
       const bool was_silent =
           is_pump_silent ||
-          (is_current && pump.has_listened && last_seen_at + summaries.silence_time < order_time);
+          (is_current && has_listened && last_seen_at + summaries.silence_time < order_time);
       controllers.add_unconfirmed(
           {{entry.at(0).get<NodeId>()}, Reason::kOtherState, last_seen_at, pump.id, was_silent});
     }
@@ -143,7 +150,8 @@ Result<> count_controllers(const RequestSender& send_request, const PumpSummarie
 /// Adds the devices that the pump remembers and that no summary lists any more. Returns
 /// Lockout::has_dropped_devices.
 Result<bool> count_heard_devices(const RequestSender& send_request, const std::vector<Site>& sites,
-                                 Tally& pumps, Tally& controllers) {
+                                 const std::set<NodeId>& informed_pump_ids, Tally& pumps,
+                                 Tally& controllers) {
   std::map<NodeId, Role> listed_roles;
   std::set<NodeId> replaced_ids;
   for (const Site& site : sites) {
@@ -166,7 +174,8 @@ Result<bool> count_heard_devices(const RequestSender& send_request, const std::v
                  (reporter != kNoNode && !replaced_ids.contains(reporter))) {
         // A stolen pump may have invented any other id. A list that has replaced the reporter is
         // newer than the report, so it has every genuine one.
-        controllers.add_unconfirmed({{id}, Reason::kUnknown, std::nullopt, reporter});
+        controllers.add_unconfirmed(
+            {{id}, Reason::kUnknown, std::nullopt, reporter, informed_pump_ids.contains(reporter)});
       }
     }
     first_id = page.at("next");
@@ -177,26 +186,27 @@ Result<bool> count_heard_devices(const RequestSender& send_request, const std::v
 /// `revocations` was fetched before `summaries`, so their state includes every listed revocation.
 Result<Lockout> count_devices(const RequestSender& send_request, const std::vector<Site>& sites,
                               const LockoutQuery& query, const Json& revocations,
-                              const PumpSummaries& summaries, Uptime window_start) {
+                              const PumpSummaries& summaries, const QuestionWindow& window) {
   const std::set<NodeId> revoked_ids = revocations.at("revoked");
   Tally pumps(revoked_ids);
   Tally controllers(revoked_ids);
   // The pumps that can tell that a controller which they have never heard was silent.
   std::set<NodeId> informed_pump_ids;
   for (const PumpSummary& pump : summaries.pumps) {
-    const auto unconfirmed = judge_pump(summaries, pump, window_start);
+    const auto unconfirmed = judge_pump(summaries, pump, window);
     const bool is_silent = unconfirmed && unconfirmed->was_silent;
     if (unconfirmed) {
       pumps.add_unconfirmed(*unconfirmed);
     } else {
       pumps.add_confirmed(pump.id);
     }
-    if (is_silent || (!unconfirmed && pump.has_listened && find_order_time(summaries)))
+    if (is_silent || (!unconfirmed && has_listened_before_order(summaries, pump)))
       informed_pump_ids.insert(pump.id);
     FIELDMESH_TRY(count_controllers(send_request, summaries, pump, is_silent, controllers));
   }
-  FIELDMESH_TRY_ASSIGN(const bool has_dropped_devices,
-                       count_heard_devices(send_request, sites, pumps, controllers));
+  FIELDMESH_TRY_ASSIGN(
+      const bool has_dropped_devices,
+      count_heard_devices(send_request, sites, informed_pump_ids, pumps, controllers));
 
   const NodeId own_id = summaries.pumps.front().id;
   Lockout lockout{.time = summaries.time,
@@ -225,8 +235,8 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
                            informed_pump_ids.contains(pump_id)});
     if (UnconfirmedDevice* device = tally.find_unconfirmed(site.id)) {
       device->is_out_of_service = site.is_out_of_service;
-      // Only a revoked pump may have heard it lately.
-      if (revoked_ids.contains(pump_id)) device->was_silent = false;
+      // Its own pump may have heard it lately, and be revoked or have lost its disk since.
+      if (site.role != Role::kPump) device->was_silent &= informed_pump_ids.contains(pump_id);
     }
   }
   lockout.has_site_list = names.contains(own_id);
@@ -342,23 +352,23 @@ Verdict make_verdict(const Lockout& lockout) {
           "may be others."};
 }
 
-Uptime LockoutWatcher::update_window(const PumpSummaries& summaries) {
+QuestionWindow LockoutWatcher::update_window(const PumpSummaries& summaries) {
   // The pump may have restarted.
   if (std::exchange(polled_at_, summaries.uptime) > summaries.uptime || !started_at_) {
     started_at_ = summaries.uptime;
     counted_revision_.reset();
   }
-  return std::max(*started_at_, summaries.uptime - 2 * summaries.timeout);
+  return {std::max(*started_at_, summaries.uptime - 2 * summaries.timeout), query_.names_order()};
 }
 
 Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   FIELDMESH_TRY_ASSIGN(const Json revocations, fetch_revocations(send_request));
   FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries, fetch_summaries(send_request));
-  const Uptime window_start = update_window(summaries);
+  const QuestionWindow window = update_window(summaries);
   counted_revision_ = summaries.revision;
   counted_at_ = summaries.uptime;
-  FIELDMESH_TRY_ASSIGN(Lockout lockout, count_devices(send_request, sites_, query_, revocations,
-                                                      summaries, window_start));
+  FIELDMESH_TRY_ASSIGN(Lockout lockout,
+                       count_devices(send_request, sites_, query_, revocations, summaries, window));
   // A pump that has just started is still asking the others.
   lockout.is_pending = summaries.uptime < started_at_.value() + 2 * summaries.timeout &&
                        std::ranges::any_of(summaries.pumps, [&](const PumpSummary& pump) {
@@ -368,15 +378,15 @@ Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   // A pump that has just been cut off may have missed an order.
   const bool needs_contact = lockout.is_final() || lockout.is_pending || has_challenged_;
   for (const PumpSummary& pump : summaries.pumps) {
-    if (!needs_contact || judge_pump(summaries, pump, window_start) ||
-        is_recently_heard(summaries, pump, window_start))
+    if (!needs_contact || judge_pump(summaries, pump, window) ||
+        is_recently_heard(summaries, pump, window))
       continue;
     lockout.unconfirmed_pumps.push_back({{pump.id}, Reason::kCounting});
     lockout.is_pending = true;
   }
   has_challenged_ = lockout.is_pending;
   if (lockout.is_pending)
-    FIELDMESH_TRY(fetch_summaries(send_request, {{"challenge_before_ms", window_start.count()}}));
+    FIELDMESH_TRY(fetch_summaries(send_request, {{"challenge_before_ms", window.start.count()}}));
   return lockout;
 }
 
@@ -384,12 +394,11 @@ Result<std::optional<Lockout>> LockoutWatcher::poll_final_answer(
     const RequestSender& send_request) {
   FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries,
                        fetch_summaries(send_request, {{"cached", true}}));
-  const Uptime window_start = update_window(summaries);
+  const QuestionWindow window = update_window(summaries);
   const auto is_awaited = [&](const PumpSummary& pump) {
-    const auto device = judge_pump(summaries, pump, window_start);
+    const auto device = judge_pump(summaries, pump, window);
     if (!device) {
-      return pump.challenged_at >= window_start &&
-             !is_recently_heard(summaries, pump, window_start);
+      return pump.challenged_at >= window.start && !is_recently_heard(summaries, pump, window);
     }
     if (device->was_silent) return false;
     const auto site = std::ranges::find(sites_, pump.id, &Site::id);
@@ -437,7 +446,7 @@ Result<std::set<NodeId>> list_heard_ids(const RequestSender& send_request) {
     FIELDMESH_TRY(
         count_controllers(send_request, summaries, pump, /*is_pump_silent=*/false, devices));
   }
-  FIELDMESH_TRY(count_heard_devices(send_request, {}, devices, devices));
+  FIELDMESH_TRY(count_heard_devices(send_request, {}, {}, devices, devices));
   return devices.list_ids();
 }
 

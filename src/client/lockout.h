@@ -77,6 +77,18 @@ struct LockoutQuery {
   std::vector<NodeId> required_ids;
   /// LockoutWatcher::poll_final_answer() waits until the pump has this epoch.
   Epoch min_epoch{};
+
+  /// False if the question is about the farm's latest order, whichever that is.
+  bool names_order() const { return !required_ids.empty() || min_epoch != Epoch{}; }
+};
+
+/// What counts as contact with another pump during a question.
+struct QuestionWindow {
+  /// A summary that was signed since then.
+  Uptime start{};
+  /// Or a new table that has arrived since then, and is at most a challenge timeout older. It says
+  /// nothing about later orders, so only a question that names its order can accept it.
+  bool accepts_table_in_flight = false;
 };
 
 /// One question to a pump, which takes several polls. An answer is final only if every other pump
@@ -92,8 +104,7 @@ class LockoutWatcher {
   [[nodiscard]] Result<std::optional<Lockout>> poll_final_answer(const RequestSender& send_request);
 
  private:
-  /// Returns the earliest time at which a pump must have been heard.
-  Uptime update_window(const PumpSummaries& summaries);
+  QuestionWindow update_window(const PumpSummaries& summaries);
 
   const std::vector<Site>& sites_;
   LockoutQuery query_;

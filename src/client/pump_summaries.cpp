@@ -7,6 +7,10 @@ std::optional<Uptime> decode_uptime(const Json& json) {
   return json.is_null() ? std::nullopt : std::optional(Uptime{json.get<std::int64_t>()});
 }
 
+std::optional<Timestamp> decode_optional_timestamp(const Json& json) {
+  return json.is_null() ? std::nullopt : std::optional(decode_timestamp(json));
+}
+
 }  // namespace
 
 Result<PumpSummaries> fetch_summaries(const RequestSender& send_request, Json parameters) {
@@ -23,16 +27,14 @@ Result<PumpSummaries> fetch_summaries(const RequestSender& send_request, Json pa
                           .state_digest = result.at("state_digest"),
                           .may_be_behind = result.at("may_be_behind")};
   for (const Json& pump : result.at("pumps")) {
-    const Json& changed_at = pump.at("state_changed_us");
     summaries.pumps.push_back(
         {.id = pump.at("pump"),
          .has_summary = !pump.at("state_digest").is_null(),
          .has_state = pump.at("state_digest") == result.at("state_digest"),
          .has_table = pump.at("summary_digest") == result.at("state_digest"),
          .has_checked_table = pump.at("has_checked_table"),
-         .has_listened = pump.at("has_listened"),
-         .state_changed_at =
-             changed_at.is_null() ? std::nullopt : std::optional(decode_timestamp(changed_at)),
+         .state_changed_at = decode_optional_timestamp(pump.at("state_changed_us")),
+         .listening_since = decode_optional_timestamp(pump.at("listening_since_us")),
          .heard_at = decode_uptime(pump.at("heard_ms")),
          .challenged_at = decode_uptime(pump.at("challenged_ms")),
          .unreachable_since = decode_uptime(pump.at("unreachable_ms")),

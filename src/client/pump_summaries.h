@@ -21,8 +21,9 @@ struct PumpSummary {
   bool has_state = false;
   bool has_table = false;
   bool has_checked_table = false;
-  bool has_listened = false;
+  /// As in Summary.
   std::optional<Timestamp> state_changed_at;
+  std::optional<Timestamp> listening_since;
   /// As in PumpContact.
   std::optional<Uptime> heard_at;
   std::optional<Uptime> challenged_at;

@@ -1,5 +1,5 @@
 // Gives a pump's summary what only its host knows: the alarms of its station, the revision of its
-// site list, and when an earlier boot stored the present state.
+// site list, and the ContactSnapshot of an earlier boot.
 #pragma once
 
 #include <filesystem>
@@ -19,8 +19,9 @@ class HostReporter {
 
  private:
   PumpNode& node_;
-  std::filesystem::path state_time_path_;
-  std::optional<WallTime> saved_state_time_;
+  std::filesystem::path snapshot_path_;
+  /// The fields that tell the saved snapshot from a later one.
+  std::tuple<StateDigest, WallTime, std::map<NodeId, WallTime>> saved_fields_;
   HostStatus status_;
   Instant alarms_expire_at_{};
 };

@@ -80,7 +80,8 @@ class PumpRole final : public NodeRole {
     if (method == "controllers") return list_controllers(request);
     if (method == "firmware_progress") return get_firmware_progress(node_, request);
     if (method == "heard_devices") check_heard_devices();
-    if (auto result = execute_summary_method(node_, method, request)) return result;
+    if (auto result = execute_summary_method(SummarizedPump::from_node(node_), method, request))
+      return result;
     if (method == "report_alarms") return host_reporter_.report_alarms(request);
     if (method == "confirm_restore") return restore_.confirm_restore(request);
     if (method == "cursor_ranges") return list_cursor_ranges(store_.list_cursor_ranges(), request);

@@ -16,26 +16,27 @@ std::int64_t encode_peer_time(const PumpReport& report, WallTime time) {
 }
 
 Json encode_report(const PumpReport& report) {
-  return {
-      {"pump", report.pump_id},
-      {"state_digest", report.digest ? Json(encode_hex(*report.digest)) : Json()},
-      {"summary_digest", encode_hex(report.table_digest)},
-      {"state_changed_us",
-       report.state_changed_at ? Json(encode_peer_time(report, *report.state_changed_at)) : Json()},
-      {"heard_ms", encode_uptime(report.heard_at)},
-      {"table_received_ms", encode_uptime(report.table_received_at)},
-      {"challenged_ms", encode_uptime(report.challenged_at)},
-      {"unreachable_ms", encode_uptime(report.unreachable_since)},
-      {"has_listened", report.has_listened},
-      {"has_checked_table", report.has_checked_table}};
+  const auto encode_time = [&report](std::optional<WallTime> time) {
+    return time ? Json(encode_peer_time(report, *time)) : Json();
+  };
+  return {{"pump", report.pump_id},
+          {"state_digest", report.digest ? Json(encode_hex(*report.digest)) : Json()},
+          {"summary_digest", encode_hex(report.table_digest)},
+          {"state_changed_us", encode_time(report.state_changed_at)},
+          {"heard_ms", encode_uptime(report.heard_at)},
+          {"table_received_ms", encode_uptime(report.table_received_at)},
+          {"challenged_ms", encode_uptime(report.challenged_at)},
+          {"unreachable_ms", encode_uptime(report.unreachable_since)},
+          {"listening_since_us", encode_time(report.listening_since)},
+          {"has_checked_table", report.has_checked_table}};
 }
 
-Json list_summaries(PumpNode& node, Request& request) {
+Json list_summaries(const SummarizedPump& pump, Request& request) {
   const auto challenge_time = request.take_optional<std::uint64_t>("challenge_before_ms");
   const bool is_cached = request.take_optional<bool>("cached").value_or(false);
   request.reject_unknown_fields();
 
-  SummaryExchange& exchange = node.get_summary_exchange();
+  SummaryExchange& exchange = pump.exchange;
   const std::uint64_t uptime_ms = exchange.get_time().time_since_epoch() / 1ms;
   if (challenge_time)
     exchange.challenge_pumps(
@@ -44,7 +45,7 @@ Json list_summaries(PumpNode& node, Request& request) {
   exchange.refresh_reports();
   Json pumps = Json::array();
   for (const PumpReport* report : exchange.list_reports()) pumps.push_back(encode_report(*report));
-  const RevocationLog& revocations = node.get_revocation_log();
+  const RevocationLog& revocations = pump.revocations;
   return {{"time_us", client::to_microseconds(exchange.get_wall_time())},
           {"uptime_ms", uptime_ms},
           {"timeout_ms", exchange.get_challenge_timeout() / 1ms},
@@ -53,15 +54,15 @@ Json list_summaries(PumpNode& node, Request& request) {
           {"pump", pumps.front().at("pump")},
           {"epoch", revocations.get_state().epoch},
           {"state_digest", encode_hex(revocations.get_state().digest)},
-          {"may_be_behind", revocations.is_missing_orders() || node.get_quarantine().is_active()},
+          {"may_be_behind", revocations.is_missing_orders() || pump.is_quarantined},
           {"pumps", pumps}};
 }
 
-Json read_heard_devices(PumpNode& node, Request& request) {
+Json read_heard_devices(const SummarizedPump& pump, Request& request) {
   const NodeId first_id = request.take_optional<NodeId>("first").value_or(kNoNode);
   request.reject_unknown_fields();
 
-  const HeardDevices& heard = node.get_summary_exchange().get_heard_devices();
+  const HeardDevices& heard = pump.exchange.get_heard_devices();
   const auto encode_reporter = [](NodeId id) { return id == kNoNode ? Json() : Json(id); };
   Json full_reporters = Json::array();
   for (const NodeId id : heard.list_full_reporters()) full_reporters.push_back(encode_reporter(id));
@@ -81,9 +82,9 @@ Json read_heard_devices(PumpNode& node, Request& request) {
 }
 
 /// The pump may have been revoked since it was listed. Its report is then empty.
-const PumpReport& find_pump_report(PumpNode& node, NodeId pump_id) {
+const PumpReport& find_pump_report(const SummarizedPump& pump, NodeId pump_id) {
   static const PumpReport empty_report;
-  const auto reports = node.get_summary_exchange().list_reports();
+  const auto reports = pump.exchange.list_reports();
   const auto report = std::ranges::find(reports, pump_id, &PumpReport::pump_id);
   return report == reports.end() ? empty_report : **report;
 }
@@ -96,8 +97,8 @@ std::pair<std::span<const TableEntry>, std::optional<NodeId>> select_table_page(
   return {rest.first(max_count), rest[max_count].id};
 }
 
-Json read_summary_page(PumpNode& node, Request& request) {
-  const PumpReport& report = find_pump_report(node, request.take_required<NodeId>("pump"));
+Json read_summary_page(const SummarizedPump& pump, Request& request) {
+  const PumpReport& report = find_pump_report(pump, request.take_required<NodeId>("pump"));
   const NodeId first_id = request.take_optional<NodeId>("first").value_or(kNoNode);
   request.reject_unknown_fields();
 
@@ -120,13 +121,13 @@ Json read_summary_page(PumpNode& node, Request& request) {
           {"next", next_id ? Json(*next_id) : Json()}};
 }
 
-Json read_pump_status(PumpNode& node, Request& request) {
+Json read_pump_status(const SummarizedPump& pump, Request& request) {
   const auto pump_id = request.take_required<NodeId>("pump");
   const NodeId first_id = request.take_optional<NodeId>("first").value_or(kNoNode);
   request.reject_unknown_fields();
 
-  node.get_summary_exchange().refresh_status(pump_id);
-  const PumpReport& report = find_pump_report(node, pump_id);
+  pump.exchange.refresh_status(pump_id);
+  const PumpReport& report = find_pump_report(pump, pump_id);
   if (!report.status) return {{"status_ms", nullptr}, {"next", nullptr}};
   const PumpStatus& status = *report.status;
   const std::array lists{std::pair("silent_controllers", &status.silent_controllers),
@@ -159,12 +160,12 @@ Json read_pump_status(PumpNode& node, Request& request) {
 
 }  // namespace
 
-std::optional<Json> execute_summary_method(PumpNode& node, std::string_view method,
+std::optional<Json> execute_summary_method(const SummarizedPump& pump, std::string_view method,
                                            Request& request) {
-  if (method == "summaries") return list_summaries(node, request);
-  if (method == "summary") return read_summary_page(node, request);
-  if (method == "heard_devices") return read_heard_devices(node, request);
-  if (method == "pump_status") return read_pump_status(node, request);
+  if (method == "summaries") return list_summaries(pump, request);
+  if (method == "summary") return read_summary_page(pump, request);
+  if (method == "heard_devices") return read_heard_devices(pump, request);
+  if (method == "pump_status") return read_pump_status(pump, request);
   return std::nullopt;
 }
 

@@ -6,9 +6,8 @@ namespace fieldmesh {
 namespace {
 
 /// From the lowest bit of the flags byte.
-constexpr std::array kSummaryFlags{&Summary::is_unconfirmed, &Summary::has_listened,
-                                   &Summary::is_urgent, &Summary::has_table,
-                                   &Summary::is_roll_call};
+constexpr std::array kSummaryFlags{&Summary::is_unconfirmed, &Summary::is_urgent,
+                                   &Summary::has_table, &Summary::is_roll_call};
 constexpr Duration kHoldTimeUnit = 10ms;
 
 using SummaryWriter = Writer<kMaxSummaryBytes>;
@@ -58,7 +57,7 @@ SignedSummary sign_summary(const DeviceSigner& signer, const Summary& summary) {
   writer.write_u32(summary.clock_id)
       .write_u8(static_cast<std::uint8_t>(flags))
       .write_bytes(summary.digest);
-  for (const WallTime time : {summary.signed_at, summary.state_changed_at})
+  for (const WallTime time : {summary.signed_at, summary.state_changed_at, summary.listening_since})
     writer.write_u32(static_cast<std::uint32_t>(time.time_since_epoch() / 1s));
   for (const AttachmentId& id : summary.list_attachments())
     writer.write_bytes(id.hash).write_u24(id.size);
@@ -83,7 +82,7 @@ std::optional<SignedSummary> parse_summary(NodeId pump_id, SummaryVersion versio
   for (std::size_t bit = 0; bit < kSummaryFlags.size(); ++bit)
     summary.*kSummaryFlags.at(bit) = (flags >> bit & 1U) != 0;
   summary.digest = reader.read_array<StateDigest>();
-  for (WallTime* time : {&summary.signed_at, &summary.state_changed_at})
+  for (WallTime* time : {&summary.signed_at, &summary.state_changed_at, &summary.listening_since})
     *time = WallTime{std::chrono::seconds{reader.read_u32()}};
   for (AttachmentId* id : {&summary.table, &summary.table_patch, &summary.status})
     *id = {reader.read_array<Bytes<16>>(), reader.read_u24()};

@@ -44,12 +44,11 @@ struct Summary {
   StateDigest digest{};
   /// The pump's wall clock, to a second.
   WallTime signed_at{};
-  /// When the pump stored the state, on that clock. Zero if it does not know.
+  /// ContactSnapshot::taken_at and `listening_since`, on that clock. Zero without a snapshot.
   WallTime state_changed_at{};
+  WallTime listening_since{};
   /// Network::is_state_unconfirmed().
   bool is_unconfirmed = false;
-  /// The pump has run for kControllerSilenceTime, so it has heard every controller that it can.
-  bool has_listened = false;
   /// An operator waits for it, so it takes every link at once.
   bool is_urgent = false;
 

@@ -36,7 +36,7 @@ void SummaryExchange::handle_state_change() {
     return has_new_ids_ = true;
   });
   overlay_.handle_state_change();
-  publisher_.handle_state_change();
+  if (publisher_.handle_state_change()) snapshot_at_ = get_time();
   state_changed_at_ = get_time();
   ++revision_;
 }
@@ -54,20 +54,19 @@ void SummaryExchange::handle_summary(const SignedSummary& signed_summary) {
   freshness_.handle_summary(signed_summary);
   Peer& peer = peers_.at(summary.pump_id);
   PumpReport& report = peer.report;
-  static_cast<PumpContact&>(report) = freshness_.get_contact(summary.pump_id);
+  copy_contact(report);
   if (std::exchange(peer.clock_id, summary.clock_id) != summary.clock_id || !report.digest) {
     peer.has_table_of_boot = false;
     has_new_ids_ = true;
   }
   report.digest = summary.digest;
   report.is_unconfirmed = summary.is_unconfirmed;
-  report.has_listened = summary.has_listened;
   const Duration age = get_time() - report.heard_at.value_or(get_time());
   report.clock_offset =
       get_wall_time() - std::chrono::floor<WallTime::duration>(age) - summary.signed_at;
-  report.state_changed_at = summary.state_changed_at == WallTime{}
-                                ? std::nullopt
-                                : std::optional(summary.state_changed_at);
+  const bool has_snapshot = summary.state_changed_at != WallTime{};
+  report.state_changed_at = has_snapshot ? std::optional(summary.state_changed_at) : std::nullopt;
+  report.listening_since = has_snapshot ? std::optional(summary.listening_since) : std::nullopt;
   for (const NodeId id : summary.missing_ids) {
     if (id != own_report_.pump_id) heard_devices_.add_missing_device(id);
   }
@@ -152,6 +151,27 @@ std::vector<NodeId> SummaryExchange::list_missing_ids() const {
   return ids;
 }
 
+void SummaryExchange::copy_contact(PumpReport& report) {
+  const PumpContact& contact = freshness_.get_contact(report.pump_id);
+  static_cast<PumpContact&>(report) = contact;
+  std::optional<ContactSnapshot>& snapshot = publisher_.get_snapshot();
+  if (!snapshot) return;
+  std::map<NodeId, WallTime>& silent_pumps = snapshot->silent_pumps;
+  if (!contact.unreachable_since) {
+    if (contact.heard_at) silent_pumps.erase(report.pump_id);
+    return;
+  }
+  const WallTime now = get_wall_time();
+  if (const auto entry = silent_pumps.find(report.pump_id); entry != silent_pumps.end()) {
+    // An earlier boot may have found it silent.
+    report.unreachable_since =
+        std::min(*contact.unreachable_since, get_time() - (now - entry->second));
+  } else if (contact.unreachable_since < snapshot_at_) {
+    silent_pumps[report.pump_id] =
+        now - std::chrono::floor<WallTime::duration>(get_time() - *contact.unreachable_since);
+  }
+}
+
 void SummaryExchange::update_contacts() {
   freshness_.run_timers();
   const Instant overdue_before = get_time() - 2 * freshness_.get_timeout();
@@ -162,11 +182,12 @@ void SummaryExchange::update_contacts() {
     if (is_state_overdue && peer.report.digest != context_.revocations.get_state().digest)
       freshness_.challenge_pump(id, get_time());
     const PumpContact& contact = freshness_.get_contact(id);
-    if (contact.unreachable_since != peer.report.unreachable_since) {
+    if (contact.unreachable_since !=
+        std::exchange(peer.unreachable_since, contact.unreachable_since)) {
       ++revision_;
       if (contact.unreachable_since) overlay_.open_direct_link(id);
     }
-    static_cast<PumpContact&>(peer.report) = contact;
+    copy_contact(peer.report);
     const bool is_overdue = contact.challenged_at && contact.challenged_at < overdue_before;
     if (is_overdue && !contact.unreachable_since) overlay_.open_direct_link(id);
   }
@@ -210,10 +231,12 @@ void SummaryExchange::refresh_reports() {
   own_report_.digest = context_.revocations.get_state().digest;
   own_report_.controllers = publisher_.get_table();
   own_report_.heard_at = get_time();
-  own_report_.state_changed_at = publisher_.get_state_time();
-  own_report_.has_listened = publisher_.has_listened();
+  if (const auto& snapshot = publisher_.get_snapshot()) {
+    own_report_.state_changed_at = snapshot->taken_at;
+    own_report_.listening_since = snapshot->listening_since;
+  }
   for (auto& [id, peer] : peers_) {
-    static_cast<PumpContact&>(peer.report) = freshness_.get_contact(id);
+    copy_contact(peer.report);
     const SignedSummary* latest = overlay_.find_summary(id);
     if (latest == nullptr) continue;
     const std::vector<NodeId>& missing_ids = latest->summary.missing_ids;

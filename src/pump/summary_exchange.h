@@ -20,8 +20,8 @@ struct PumpReport : PumpContact {
   WallTime::duration clock_offset{};
   /// As in Summary.
   std::optional<WallTime> state_changed_at;
+  std::optional<WallTime> listening_since;
   bool is_unconfirmed = false;
-  bool has_listened = false;
   /// Its summary is of this pump's boot, and names the missing devices that this pump must count.
   bool has_checked_table = false;
   /// Its last complete status, and the earliest time at which that was still current.
@@ -69,6 +69,8 @@ class SummaryExchange final : private OverlayListener {
     AttachmentId status;
     SummaryVersion table_version = 0;
     std::uint32_t clock_id = 0;
+    /// That of the last update_contacts().
+    std::optional<Instant> unreachable_since;
     /// An earlier boot's table may list controllers that the pump has lost with its disk.
     bool has_table_of_boot = false;
 
@@ -87,6 +89,7 @@ class SummaryExchange final : private OverlayListener {
   bool is_listed(NodeId id) const;
   bool is_missing(NodeId id, NodeId reporter) const;
   std::vector<NodeId> list_missing_ids() const;
+  void copy_contact(PumpReport& report);
   void update_contacts();
 
   const PumpContext& context_;
@@ -104,6 +107,8 @@ class SummaryExchange final : private OverlayListener {
   Instant check_at_{};
   /// Set until the pumps that have not shown the new state have been challenged.
   std::optional<Instant> state_changed_at_;
+  /// Empty unless this boot has taken the ContactSnapshot.
+  std::optional<Instant> snapshot_at_;
 };
 
 }  // namespace fieldmesh

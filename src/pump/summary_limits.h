@@ -24,7 +24,7 @@ inline constexpr Duration kHeartbeatIntervalPerPump = 20s;
 inline constexpr int kPublishBurstCount = 3;
 /// Larger changes to a table go into its attachments: those beyond one fragment once they are
 /// stable, and those beyond three fragments always.
-inline constexpr std::size_t kMaxStableChangeBytes = 32;
+inline constexpr std::size_t kMaxStableChangeBytes = 28;
 inline constexpr std::size_t kMaxInlineChangeBytes = 300;
 /// A controller with a route to its pump sends a segment more often.
 inline constexpr Duration kControllerSilenceTime = kKeepaliveInterval * 5 / 4 + 5s;

@@ -11,6 +11,13 @@ constexpr Duration kSolicitationStallTime = 400ms;
 /// More unconfirmed controllers than this have not received the key yet, or are cut off.
 constexpr std::size_t kMaxSolicitedCount = 128;
 constexpr unsigned kMaxSolicitationRoundCount = 8;
+/// A smaller step of the wall clock is within the margin of kControllerSilenceTime.
+constexpr Duration kMaxClockStep = 2s;
+
+WallTime read_wall_origin(const PumpContext& context) {
+  return context.wall_clock.get_wall_time() -
+         std::chrono::floor<WallTime::duration>(context.clock.get_time().time_since_epoch());
+}
 
 }  // namespace
 
@@ -22,13 +29,12 @@ SummaryPublisher::SummaryPublisher(const PumpContext& context, SummarySource sou
       signer_(signer),
       overlay_(overlay),
       freshness_(freshness),
-      started_at_(context.clock.get_time()),
+      listening_since_(context.wall_clock.get_wall_time()),
+      wall_origin_(read_wall_origin(context)),
       digest_(context.revocations.get_state().digest),
       summary_{.pump_id = context.identity.get_id()},
-      version_origin_(
-          std::clamp<std::int64_t>(context.wall_clock.get_wall_time().time_since_epoch().count() -
-                                       started_at_.time_since_epoch() / 1ms,
-                                   1, kMaxSummaryVersion / 2)) {}
+      version_origin_(std::clamp<std::int64_t>(wall_origin_.time_since_epoch().count(), 1,
+                                               kMaxSummaryVersion / 2)) {}
 
 PumpStatus SummaryPublisher::build_status() const {
   PumpStatus status = source_.build_status();
@@ -50,33 +56,58 @@ void SummaryPublisher::skip_version(SummaryVersion version) {
   is_version_due_ = true;
 }
 
-void SummaryPublisher::handle_state_change() {
+void SummaryPublisher::restore_snapshot(ContactSnapshot snapshot) {
+  if (snapshot.digest != digest_) return;
+  snapshot_ = std::move(snapshot);
+  is_snapshot_restored_ = true;
+  refresh_at_ = {};
+}
+
+void SummaryPublisher::detect_clock_step() {
+  const WallTime origin = read_wall_origin(context_);
+  if (std::chrono::abs(origin - std::exchange(wall_origin_, origin)) > kMaxClockStep)
+    listening_since_ = context_.wall_clock.get_wall_time();
+}
+
+bool SummaryPublisher::handle_state_change() {
   const StateDigest& digest = context_.revocations.get_state().digest;
-  if (std::exchange(digest_, digest) == digest) return;
-  state_changed_at_ = context_.wall_clock.get_wall_time();
+  if (std::exchange(digest_, digest) == digest) return false;
+  detect_clock_step();
+  const WallTime now = context_.wall_clock.get_wall_time();
+  snapshot_ = {digest, now, listening_since_, source_.build_table()};
+  for (TableEntry& entry : snapshot_->controllers) {
+    if (entry.is_confirmed()) entry = TableEntry::make_unconfirmed(entry.id, now);
+  }
+  is_snapshot_restored_ = false;
   has_published_result_ = false;
   outdated_since_ = table_changed_at_ = get_time();
   solicit_at_ = get_time() + kFirstSolicitationTimeout;
+  solicit_until_ = get_time() + kMaxSummaryDelay;
   solicitation_count_ = 0;
   refresh_at_ = {};
   publish_at_ = get_time();
+  return true;
 }
 
 void SummaryPublisher::refresh_table() {
   const Instant now = get_time();
   refresh_at_ = now + kSummaryInterval;
+  detect_clock_step();
   ConfirmationTable table = source_.build_table();
+  if (snapshot_ && is_snapshot_restored_) table = restore_contacts(table, *snapshot_);
   if (std::exchange(table_digest_, digest_) != digest_ || table != table_) {
     table_ = std::move(table);
     ++table_revision_;
     table_changed_at_ = now;
     if (!outdated_since_) outdated_since_ = now;
   }
-  const WallTime silent_before = state_changed_at_.value_or(WallTime{}) -
-                                 std::chrono::floor<WallTime::duration>(kControllerSilenceTime);
+  constexpr auto kSilenceTime = std::chrono::floor<WallTime::duration>(kControllerSilenceTime);
+  const bool has_listened =
+      snapshot_ && snapshot_->listening_since + kSilenceTime <= snapshot_->taken_at;
+  const WallTime silent_before = has_listened ? snapshot_->taken_at - kSilenceTime : WallTime{};
   awaited_ids_.clear();
   for (const TableEntry& entry : table_) {
-    if (!entry.is_confirmed() && (!has_listened() || entry.get_last_seen_time() >= silent_before))
+    if (!entry.is_confirmed() && entry.get_last_seen_time() >= silent_before)
       awaited_ids_.push_back(entry.id);
   }
   is_result_due_ = !has_published_result_ && awaited_ids_.empty();
@@ -108,10 +139,7 @@ void SummaryPublisher::solicit_confirmations() {
     std::rotate(awaited_ids_.begin(), first_unsent, awaited_ids_.end());
     solicit_at_ = get_time() + compute_backoff(kMinSummaryTimeout, solicitation_count_++ / 2, 1min);
   }
-  const auto state_age =
-      context_.wall_clock.get_wall_time() - state_changed_at_.value_or(WallTime{});
-  if (solicitation_count_ == kMaxSolicitationRoundCount ||
-      std::chrono::abs(state_age) > kMaxSummaryDelay)
+  if (solicitation_count_ == kMaxSolicitationRoundCount || get_time() > solicit_until_)
     solicit_at_ = kNever;
 }
 
@@ -131,8 +159,7 @@ bool SummaryPublisher::is_table_due() const {
 }
 
 bool SummaryPublisher::is_summary_due(int pump_count) const {
-  const bool has_new_fact = summary_.is_unconfirmed != context_.network.is_state_unconfirmed() ||
-                            summary_.has_listened != has_listened();
+  const bool has_new_fact = summary_.is_unconfirmed != context_.network.is_state_unconfirmed();
   return is_version_due_ || has_new_fact || is_table_due() || is_status_due_ ||
          freshness_.is_summary_due() ||
          get_time() >= published_at_ + pump_count * kHeartbeatIntervalPerPump;
@@ -210,9 +237,9 @@ void SummaryPublisher::publish_summary() {
       summary_.version + 1, version_origin_ + published_at_.time_since_epoch() / 1ms);
   summary_.digest = digest_;
   summary_.signed_at = context_.wall_clock.get_wall_time();
-  summary_.state_changed_at = state_changed_at_.value_or(WallTime{});
+  summary_.state_changed_at = snapshot_ ? snapshot_->taken_at : WallTime{};
+  summary_.listening_since = snapshot_ ? snapshot_->listening_since : WallTime{};
   summary_.is_unconfirmed = context_.network.is_state_unconfirmed();
-  summary_.has_listened = has_listened();
   summary_.is_urgent = std::exchange(is_result_due_, false);
   has_published_result_ |= summary_.is_urgent;
   summary_.missing_ids = missing_ids_;

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "pump/contact_snapshot.h"
 #include "pump/freshness_tracker.h"
 #include "pump/pump_context.h"
 #include "pump/pump_status.h"
@@ -30,17 +31,18 @@ class SummaryPublisher {
   const StateDigest& get_table_digest() const { return table_digest_; }
   /// Changes with get_table().
   std::uint64_t get_table_revision() const { return table_revision_; }
-  bool has_listened() const { return get_time() >= started_at_ + kControllerSilenceTime; }
-  std::optional<WallTime> get_state_time() const { return state_changed_at_; }
+  /// Of the present state. Empty if an earlier boot stored that state and left no snapshot.
+  std::optional<ContactSnapshot>& get_snapshot() { return snapshot_; }
   PumpStatus build_status() const;
 
-  /// For a state that was stored before this boot.
-  void set_state_time(WallTime time) { state_changed_at_ = time; }
+  /// Takes the snapshot of an earlier boot, unless it is of another state.
+  void restore_snapshot(ContactSnapshot snapshot);
   void set_host_status(HostStatus status) { host_status_ = std::move(status); }
   void set_missing_ids(std::vector<NodeId> ids);
   /// Another pump holds this summary of an earlier boot, whose clock was ahead.
   void skip_version(SummaryVersion version);
-  void handle_state_change();
+  /// Returns true if the state is new.
+  bool handle_state_change();
   void refresh_table();
   /// `pump_count` includes this pump.
   void run_timers(int pump_count);
@@ -48,6 +50,7 @@ class SummaryPublisher {
 
  private:
   Instant get_time() const { return context_.clock.get_time(); }
+  void detect_clock_step();
   void poll_confirmations();
   void solicit_confirmations();
   void refresh_status(int pump_count);
@@ -62,9 +65,13 @@ class SummaryPublisher {
   const DeviceSigner& signer_;
   SummaryOverlay& overlay_;
   FreshnessTracker& freshness_;
-  Instant started_at_;
+  /// As in ContactSnapshot.
+  WallTime listening_since_;
+  /// The wall time at Instant{}.
+  WallTime wall_origin_;
   StateDigest digest_;
-  std::optional<WallTime> state_changed_at_;
+  std::optional<ContactSnapshot> snapshot_;
+  bool is_snapshot_restored_ = false;
   HostStatus host_status_;
 
   ConfirmationTable table_;
@@ -80,6 +87,7 @@ class SummaryPublisher {
   Instant refresh_at_{};
   Instant poll_at_ = kNever;
   Instant solicit_at_ = kNever;
+  Instant solicit_until_{};
   unsigned solicitation_count_ = 0;
 
   /// The last summary, and the content of its attachments.

@@ -2,14 +2,15 @@
 
 import json
 import shutil
+import socket
 import subprocess
 import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 import test_lockout
-from local_mesh import PUMP, wait_until
+from local_mesh import PUMP, Client, wait_until
 from test_lockout import farm  # noqa: F401
 
 SPARE_PUMP, SPARE = 3, 32
@@ -100,3 +101,23 @@ def test_answer_is_unknown_once_a_pump_has_reported_more_devices_than_are_stored
     )
     station.mesh.start_nodes(PUMP)
     assert "more devices than a farm can have" in query_answer()
+
+
+def test_contacts_at_an_order_outlast_a_restart_unless_their_file_is_damaged(spare_farm):
+    directory = Path(spare_farm.directory) / "mesh/nodes/1"
+
+    def read_listening_start():
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(str(directory / "node.sock"))
+            with closing(Client(connection)) as client:
+                return client.call_method("summaries")["pumps"][0]["listening_since_us"]
+
+    spare_farm.revoke_device(12)
+    wait_until((directory / "contacts.json").exists)
+    listening_start = read_listening_start()
+    spare_farm.restart_pump(1)
+    assert listening_start and read_listening_start() == listening_start
+
+    (directory / "contacts.json").write_text("{")
+    spare_farm.restart_pump(1)
+    assert read_listening_start() is None

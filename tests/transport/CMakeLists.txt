@@ -1,1 +1,1 @@
-fieldmesh_add_test(transport LINK fieldmesh::pump fieldmesh::flash fieldmesh::authority)
+fieldmesh_add_test(transport LINK fieldmesh::pump fieldmesh::daemon fieldmesh::flash fieldmesh::authority)

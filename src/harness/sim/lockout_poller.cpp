@@ -41,7 +41,8 @@ void LockoutPoller::poll_query(Query& query, PumpNode& pump) {
     query.needs_handler |= fields.contains("challenge_before_ms");
     fields.erase("method");
     client::Request request(fields.dump());
-    return daemon::execute_summary_method(pump, method, request).value();
+    return daemon::execute_summary_method(daemon::SummarizedPump::from_node(pump), method, request)
+        .value();
   };
   query.is_answered = query.watcher.poll_final_answer(send_request).value().has_value();
 }

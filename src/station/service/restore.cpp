@@ -21,7 +21,7 @@ constexpr std::array kStoreFilePrefixes{
     "anchor",           "flash.bin",       "http.token",          "mqtt.token",  "node.json",
     "node.sock",        "service.db",      "sites.backup",        "station.db",  "station.mark",
     "station.replaced", "station.reserve", "station.unconfirmed", "uptime.json", "programs.db",
-    "programs.lock",    "alarms.json"};
+    "programs.lock",    "alarms.json",     "contacts.json"};
 
 bool is_store_file(const fs::path& path) {
   return std::ranges::any_of(kStoreFilePrefixes, [name = path.filename().string()](auto prefix) {
