@@ -14,3 +14,10 @@ The goal was 12 KiB of RAM, and 4.9 were reached. Three quarters of the static R
 the reverse paths (14), the adverts (10) and the neighbours (13), and each of these sizes is a limit of the protocol. A compressed set of
 revoked ids would save at most 5 KiB: 65,536 of 319,488 ids take 35 KiB with Elias-Fano coding. The stack has at least four unrelated chains of 10 KiB,
 so each further fix gains about 400 bytes.
+
+## A second 6 KiB
+
+| Change | RAM | Cost |
+| --- | --- | --- |
+| An advert takes 4 bytes instead of 10: its cost, its rank as a difference, and an index into 6 sequence numbers for each pump | -4,992 | With a seventh number among the neighbours, the adverts of the lowest are dropped until they are repeated. |
+| Bit fields for the flags of a queued packet | -1,152 | None |

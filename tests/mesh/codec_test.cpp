@@ -153,7 +153,8 @@ TEST(Codec, Packet) {
 
   packet.kind = PacketKind::kDiscardable;
   std::swap(packet.search, packet.detour_source);
-  std::swap(packet.is_confirmable, packet.is_sequence_odd);
+  packet.is_sequence_odd = packet.is_confirmable;
+  packet.is_confirmable = !packet.is_sequence_odd;
   check_codec(packet, encode_packet, parse_packet, "97ff 010203 040506 0020 ff 0009 6162", 13);
 
   EXPECT_TRUE(parse_packet(ByteVector(11 + kMaxSegmentBytes, 1)));

@@ -195,11 +195,11 @@ bool Forwarder::is_revoked(const Packet& packet) const {
 void Forwarder::handle_confirmation(const Neighbor& sender, const ReplayWindow& window) {
   queue_.erase_if([&](QueuedPacket& queued) {
     if (queued.state != State::kUnconfirmed || queued.next_hop != sender.index ||
-        !queued.frame_counter) {
+        !queued.is_link_alive) {
       return false;
     }
-    if (*queued.frame_counter < window.highest) queued.state = State::kReady;
-    return window.contains(*queued.frame_counter);
+    if (queued.frame_counter < window.highest) queued.state = State::kReady;
+    return window.contains(queued.frame_counter);
   });
   handle_route_change();
 }
@@ -244,7 +244,7 @@ void Forwarder::handle_route_change() {
 
 void Forwarder::handle_link_change(const LinkEvent& event) {
   for (QueuedPacket& queued : queue_) {
-    if (!event.is_alive() && queued.next_hop == event.index) queued.frame_counter.reset();
+    if (!event.is_alive() && queued.next_hop == event.index) queued.is_link_alive = false;
   }
   handle_route_change();
 }
@@ -323,7 +323,7 @@ int Forwarder::get_priority(const Packet& packet) const {
 
 void Forwarder::end_unconfirmed_links(Instant now) {
   for (const QueuedPacket& queued : queue_) {
-    if (queued.state == State::kUnconfirmed && queued.frame_counter && now >= queued.query_at &&
+    if (queued.state == State::kUnconfirmed && queued.is_link_alive && now >= queued.query_at &&
         queued.query_count == kMaxQueryCount)
       router_.report_failure(links_.neighbors[queued.next_hop], Evidence::kUnconfirmed);
   }
@@ -345,7 +345,7 @@ bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
 }
 
 bool Forwarder::await_confirmation(QueuedPacket& queued, Instant now) {
-  if (!queued.frame_counter) return false;
+  if (!queued.is_link_alive) return false;
   if (now >= queued.query_at) {
     // A copy sent on a mere timeout would add to the congestion that delays the confirmation.
     confirmer_.schedule_query(queued.next_hop);
@@ -389,6 +389,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     queued->next_hop = neighbor.index;
     queued->query_count = 0;
     queued->frame_counter = neighbor.session.send_counter;
+    queued->is_link_alive = true;
     frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kPacket, encode_packet(packet)));
     environment_.observer.on_packet_forwarded(packet.origin, packet.destination, neighbor.id);
     if (ignores_backpressure) break;  // The neighbour has little room.

@@ -32,16 +32,16 @@ struct Packet {
   /// The last sender's rank towards the pump, from which the receiver detects a loop.
   Cost rank = 0;
   /// The lowest bit of the sequence number that `rank` belongs to.
-  bool is_sequence_odd = false;
+  bool is_sequence_odd : 1 = false;
   /// The last sender keeps the packet until it is confirmed; see Confirmer.
-  bool is_confirmable = false;
+  bool is_confirmable : 1 = false;
   /// The last sender has many more packets, so the receiver stays awake.
-  bool has_backlog = false;
+  bool has_backlog : 1 = false;
   /// The origin's earlier packets got no answer. Upward, each relay then checks its next hop; see
   /// RouteChecker. Downward, relays send copies around their next hops; see PathSearch.
-  bool is_unanswered = false;
+  bool is_unanswered : 1 = false;
   /// Not transmitted: a pump sends the packet ahead of its others.
-  bool is_urgent = false;
+  bool is_urgent : 1 = false;
   /// Counts the origin's packets, modulo kSerialCount; see ReversePaths.
   std::uint8_t serial = 0;
   /// If set, the receiver only passes the packet on to this neighbour, around a failing link.

@@ -17,10 +17,6 @@ RoutePriority get_priority(const Route& route, Instant now) {
 
 }  // namespace
 
-RouteTable::RouteTable() {
-  for (Adverts& adverts : adverts_) adverts.costs.fill(kInfiniteCost);
-}
-
 const Route* RouteTable::find_route(NodeId pump_id) const {
   const Route* route = std::ranges::find(routes_, pump_id, &Route::pump_id);
   return pump_id == kNoNode || route == routes_.end() ? nullptr : route;
@@ -50,39 +46,32 @@ Route* RouteTable::add_route(NodeId pump_id, RoutePriority priority, Instant now
 }
 
 void RouteTable::remove_route(Route& route) {
-  for (Adverts& adverts : adverts_) adverts.costs[get_index(route)] = kInfiniteCost;
+  adverts_[get_index(route)] = {};
   route = {};
 }
 
 void RouteTable::swap_routes(Route& left, Route& right) {
-  for (Adverts& adverts : adverts_) {
-    std::swap(adverts.costs[get_index(left)], adverts.costs[get_index(right)]);
-    std::swap(adverts.distances[get_index(left)], adverts.distances[get_index(right)]);
-  }
+  std::swap(adverts_[get_index(left)], adverts_[get_index(right)]);
   std::swap(left, right);
 }
 
 bool RouteTable::record_advert(Route& route, NeighborIndex neighbor, const RouteAdvert& advert) {
-  Cost& cost = adverts_[neighbor].costs[get_index(route)];
-  Distance& distance = adverts_[neighbor].distances[get_index(route)];
   route.recent_advertisers.insert(neighbor);
-  if (cost == advert.cost && distance == advert.distance) return false;
-  cost = advert.cost;
-  distance = advert.distance;
+  if (!adverts_[get_index(route)].store_advert(neighbor, advert, route.next_hop)) return false;
   advertisers_.insert(neighbor);
   return neighbor == route.next_hop || !route.requesters.empty() ||
-         distance.get_epoch() > route.distance.get_epoch() ||
+         advert.distance.get_epoch() > route.distance.get_epoch() ||
          get_cost_via(route, neighbor) + kHysteresis < route.cost;
 }
 
 void RouteTable::clear_adverts(NeighborIndex neighbor) {
-  adverts_[neighbor].costs.fill(kInfiniteCost);
+  for (AdvertSet& adverts : adverts_) adverts.remove_advert(neighbor);
   advertisers_.erase(neighbor);
 }
 
 void RouteTable::expire_adverts(Route& route, Instant now) {
   for (const NeighborIndex neighbor : advertisers_ - route.recent_advertisers) {
-    adverts_[neighbor].costs[get_index(route)] = kInfiniteCost;
+    adverts_[get_index(route)].remove_advert(neighbor);
   }
   if (!route.was_reachable && !route.scope.has_demand(now) && find_advertisers(route).empty())
     return remove_route(route);
@@ -145,7 +134,7 @@ std::optional<NeighborIndex> RouteTable::find_cheapest(const Route& route,
 }
 
 Cost RouteTable::get_cost_via(const Route& route, NeighborIndex neighbor) const {
-  const int cost = adverts_[neighbor].costs[get_index(route)] + link_costs_[neighbor];
+  const int cost = adverts_[get_index(route)].get_cost(neighbor) + link_costs_[neighbor];
   return static_cast<Cost>(std::min<int>(cost, kInfiniteCost));
 }
 

@@ -1,7 +1,7 @@
 // The neighbours' adverts and the selection of loop-free next hops towards each pump.
 #pragma once
 
-#include "core/routing/route_messages.h"
+#include "core/routing/advert_set.h"
 #include "core/routing/route_scope.h"
 
 namespace fieldmesh {
@@ -57,8 +57,6 @@ enum class RoutePriority : std::uint8_t {
 
 class RouteTable {
  public:
-  RouteTable();
-
   /// May contain free entries.
   std::span<Route> get_routes() { return routes_; }
   std::span<const Route> get_routes() const { return routes_; }
@@ -98,20 +96,14 @@ class RouteTable {
   std::optional<NeighborIndex> find_cheapest(const Route& route, NeighborSet candidates) const;
   Cost get_cost_via(const Route& route, NeighborIndex neighbor) const;
   Distance get_advertised_distance(const Route& route, NeighborIndex neighbor) const {
-    return adverts_[neighbor].distances[get_index(route)];
+    return adverts_[get_index(route)].get_distance(neighbor);
   }
 
  private:
-  /// Separate arrays avoid 6 bytes of padding in each of the 1,024 adverts.
-  struct Adverts {
-    std::array<Cost, kRouteCapacity> costs;
-    std::array<Distance, kRouteCapacity> distances;
-  };
-
   NeighborSet advertisers_;
   PerNeighbor<Cost> link_costs_{};
   StaticVector<Route, kRouteCapacity> routes_;
-  PerNeighbor<Adverts> adverts_{};
+  std::array<AdvertSet, kRouteCapacity> adverts_{};
 };
 
 }  // namespace fieldmesh

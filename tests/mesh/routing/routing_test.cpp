@@ -57,6 +57,36 @@ TEST(RouteTable, IgnoresASmallGainAndFailsOverToAFeasibleAlternate) {
   EXPECT_EQ(node.route.cost, 47);
 }
 
+TEST(AdvertSet, FullSequenceTableDropsTheLowestNumberOtherThanThatOfTheNextHop) {
+  constexpr NeighborIndex kNextHop = 0;
+  constexpr NeighborIndex kExtra = AdvertSet::kSequenceCapacity;
+  const auto make_advert = [](std::uint64_t offset) {
+    return RouteAdvert{kPumpId, {RouteSequence{0xABCDEF'123400 + offset}, 40}, 50};
+  };
+  AdvertSet adverts;
+  for (NeighborIndex index = 0; index < kExtra; ++index)
+    ASSERT_TRUE(adverts.store_advert(index, make_advert(10 + index), kNextHop));
+
+  adverts.store_advert(kExtra, make_advert(1), kNextHop);
+  EXPECT_EQ(adverts.get_cost(kExtra), kInfiniteCost);
+
+  EXPECT_TRUE(adverts.store_advert(kExtra, make_advert(10 + kExtra), kNextHop));
+  for (NeighborIndex index = 0; index <= kExtra; ++index) {
+    if (index == 1) {
+      EXPECT_EQ(adverts.get_cost(index), kInfiniteCost);
+    } else {
+      EXPECT_EQ(adverts.get_distance(index), make_advert(10 + index).distance);
+    }
+  }
+}
+
+TEST(AdvertSet, RaisesARankThatIsFarBelowItsCost) {
+  AdvertSet adverts;
+  adverts.store_advert(0, {kPumpId, {RouteSequence{1}, 16}, 20'000}, 0);
+  EXPECT_EQ(adverts.get_cost(0), 20'000);
+  EXPECT_EQ(adverts.get_distance(0).get_rank(), 20'000 - AdvertSet::kMaxRankMargin);
+}
+
 TEST(RouteTable, CostSaturates) {
   RoutingNode node;
   node.receive_advert(0, {RouteSequence{1}, 0}, kInfiniteCost - 1);
