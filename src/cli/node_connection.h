@@ -50,6 +50,11 @@ class NodeConnection {
         .map_error(convert_error);
   }
 
+  /// Keeps the code of an error.
+  [[nodiscard]] client::Reply<client::Json> send_request(const client::Json& request) {
+    return client_.call_method<client::Json>(timeout_, &client::NodeClient::send_request, request);
+  }
+
   /// Says on stderr if the node is a pump that sends only closes, beyond an ordinary start.
   void warn_about_quarantine();
 

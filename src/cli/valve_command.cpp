@@ -78,7 +78,15 @@ Result<> check_pump_role(const client::Greeting& greeting) {
 }
 
 Result<Json> send_request(NodeConnection& connection, const Json& request) {
-  return connection.call_method<Json>(&client::NodeClient::send_request, request);
+  return connection.send_request(request).map_error(NodeConnection::convert_error);
+}
+
+/// True if the error `code` proves that the pump has stored no command.
+bool is_refusal(std::string_view code) {
+  static const std::set<std::string_view> codes{
+      "destination_revoked", "expired",      "identity_cloned", "open_limit",      "outbox_full",
+      "sender_revoked",      "standby_only", "superseded",      "version_conflict"};
+  return codes.contains(code);
 }
 
 Json build_request(const ValveOptions& options, const NodeConnection& connection) {
@@ -212,8 +220,9 @@ Result<> run_on_group(const ValveOptions& options, Output& output) {
 Result<> send_command(const ValveOptions& options, NodeConnection& connection,
                       client::ValveClient& valves, const Json& request, Output& output) {
   const NodeId controller = request.at("controller");
-  const auto add_status_hint = [&](Error error) {
-    if (error.kind == ErrorKind::kFailure) {
+  const auto add_status_hint = [&](const client::RequestError& cause) {
+    Error error = NodeConnection::convert_error(cause);
+    if (error.kind == ErrorKind::kFailure && !is_refusal(cause.code)) {
       error.message += fmt::format(
           "; `fieldmesh valve status {}` shows whether the pump stored the command", controller);
       if (request.contains("if_version") && !options.if_version) {
@@ -225,7 +234,7 @@ Result<> send_command(const ValveOptions& options, NodeConnection& connection,
   };
   Json result{{"valves", {{{"controller", controller}}}}};
   FIELDMESH_TRY_ASSIGN(result["valves"][0]["command"],
-                       send_request(connection, request).map_error(add_status_hint));
+                       connection.send_request(request).map_error(add_status_hint));
   OutcomeProgress progress;
   if (options.should_wait) wait_for_outcomes(valves, options.timeout_s, progress, result);
   if (options.method == "valve_open") connection.warn_about_quarantine();

@@ -57,6 +57,10 @@ std::string describe_valve_command(const Json& command) {
 
 std::string describe_valve_state(const Json& state) {
   std::string text = state.at("position");
+  if (const std::string observed = state.value("observed_position", "unknown");
+      text == "unknown" && observed != "unknown") {
+    text += fmt::format(" (last observed {})", observed);
+  }
   if (!state.at("closes_us").is_null()) {
     text += text == "open" ? " until " : ", due to close by ";
     text += format_local_time(state.at("closes_us"));

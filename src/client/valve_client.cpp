@@ -160,12 +160,11 @@ bool is_pending(const Json& command) {
 Reply<void> ValveClient::check_controller(NodeId controller, const Json& request) {
   const auto site = std::ranges::find(sites_, controller, &Site::id);
   if (site != sites_.end() && site->pump_id == pump_id_) return {};
-  const bool is_unlisted_status = site == sites_.end() && request.at("method") == "valve_status";
-  if (is_unlisted_status && sites_.empty()) return {};
+  const bool is_status = request.at("method") == "valve_status";
+  if (is_status && sites_.empty()) return {};
   FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids,
                        list_own_controllers(/*has_standby_ids=*/true));
-  if (own_ids.contains(controller) || (is_unlisted_status && has_history(controller)) ||
-      is_retry(request))
+  if (own_ids.contains(controller) || (is_status && has_history(controller)) || is_retry(request))
     return {};
   return tl::unexpected(
       describe_foreign_controller(controller, site == sites_.end() ? nullptr : &*site));

@@ -22,17 +22,17 @@ void OpenValveLimit::check_open(NodeId controller, std::optional<std::uint64_t> 
   const std::size_t max_count =
       std::min<std::size_t>(max_count_.value_or(SIZE_MAX), request_max_count.value_or(SIZE_MAX));
   load_stored_opens();
-  const auto has_capacity = [&] {
-    return deadlines_.size() - deadlines_.count(controller) < max_count;
-  };
+  const auto count_others = [&] { return deadlines_.size() - deadlines_.count(controller); };
+  const auto has_capacity = [&] { return count_others() < max_count; };
   if (!has_capacity() && std::chrono::steady_clock::now() >= next_release_time_)
     release_closed_valves();
   if (has_capacity()) return;
   throw client::RequestFailure(
       "open_limit",
-      fmt::format("the limit is {} open valve(s), and {} are open or not confirmed as "
-                  "closed; close one first",
-                  max_count, deadlines_.size()));
+      fmt::format("the limit is {} open valve(s), and {} other(s) are open or not confirmed as "
+                  "closed; {} must be confirmed as closed first, and that of a silent controller "
+                  "counts until its open's expiry and duration have passed, even after a close",
+                  max_count, count_others(), count_others() + 1 - max_count));
 }
 
 void OpenValveLimit::record_open(NodeId controller, Duration lifetime) {

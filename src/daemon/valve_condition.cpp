@@ -32,9 +32,13 @@ std::string format_valve_token(const ValveToken& token) {
 }
 
 void take_valve_condition(client::Request& request, ValveCommand& command, OpenOrigin& origin) {
+  const bool is_open = command.action == ValveAction::kOpen;
+  if (const auto time_us =
+          is_open ? request.take_optional<std::uint64_t>("no_other_pump_since_us") : std::nullopt) {
+    origin.no_other_pump_since = WallTime{std::chrono::milliseconds{*time_us / 1000}};
+  }
   const auto text = request.take_optional<std::string>("if_version");
   if (!text) return;
-  const bool is_open = command.action == ValveAction::kOpen;
   command.if_version = station::parse_valve_version(*text);
   if (is_open) origin.token = parse_valve_token(*text);
   if (command.if_version || origin.token) return;

@@ -88,7 +88,8 @@ tl::expected<MessageId, SendError> CommandDispatcher::stage_valve_command(
                  .id = id,
                  .kind = MessageKind::kValve,
                  .payload = encode_valve_command(command),
-                 .wait_time = origin.wait_time},
+                 .wait_time = origin.wait_time,
+                 .no_other_pump_since = origin.no_other_pump_since},
                 request_id);
   return id;
 }
@@ -280,11 +281,12 @@ Instant CommandDispatcher::send_next_segment(PumpSession& session) {
   const bool is_request_due =
       valve.get_request_deadline() <= now && (has_all_access || !valve.get_sender().is_open_next());
   const bool is_message_due = has_all_access && session.get_sender().get_deadline() <= now;
-  const bool is_standby_close_due =
-      is_request_due && session.is_on_standby() && valve.get_sender().has_queued_close();
+  const bool is_standby_close_due = is_request_due && session.can_send_standby_close();
   if ((is_request_due || is_message_due) && !session.has_session() && !is_standby_close_due) {
-    std::ignore = context_.network.send_segment(controller,
-                                                Bytes<1>{to_underlying(SegmentType::kSolicitation)},
+    const bool is_standby =
+        policy_.is_moved_away(controller) && session.keeps_commands_as_standby();
+    const SegmentType type = is_standby ? SegmentType::kDownValve : SegmentType::kSolicitation;
+    std::ignore = context_.network.send_segment(controller, Bytes<1>{to_underlying(type)},
                                                 SegmentPriority::kExpedited);
     return now + session.take_solicitation_interval();
   }

@@ -28,6 +28,9 @@ struct OpenOrigin {
   Duration wait_time{};
   /// The open runs only if nothing has happened to the valve since this token.
   std::optional<ValveToken> token;
+  /// The open runs only if no other pump has moved the valve since then, in any boot of the
+  /// controller.
+  std::optional<WallTime> no_other_pump_since;
 };
 
 /// What a pump may send to a controller at present.
@@ -37,7 +40,7 @@ enum class CommandAccess : std::uint8_t { kCloses, kAll };
 struct CommandPolicy {
   std::function<bool(NodeId)> is_moved_away;
   /// True if the controller has left without a change of the state: an unheard one has turned out
-  /// to be revoked or another pump's, or one has stopped reporting to this standby.
+  /// to be revoked or another pump's, or this standby can no longer deliver its commands.
   std::function<bool(NodeId)> has_departed;
   std::function<CommandAccess(NodeId)> get_access;
   /// Called before a message is staged.

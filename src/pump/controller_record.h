@@ -43,11 +43,15 @@ struct ControllerRecord {
   bool is_valve_in_doubt = false;
   /// The only cause of `is_valve_in_doubt` is a boot of the pump, which may have been a rollback.
   bool is_doubt_from_boot = false;
+  /// When another pump last moved the valve, at the latest, as far as this pump has learned.
+  WallTime other_pump_command_at{};
 
   /// No status has arrived in this session, so it may be a SecondarySession.
   bool is_secondary = false;
   /// InventoryPage::is_standby of the latest page.
   bool is_standby = false;
+  /// The controller has used this pump as a standby, and not as its owner since.
+  bool has_standby_role = false;
 
   /// True while the controller reports to this pump as its standby.
   bool is_on_standby(WallTime now) const {

@@ -18,7 +18,7 @@ bool GroupCommit::has_message_capacity() const {
 void GroupCommit::stage_message(InboxMessage message) {
   message.cursor = last_cursor_ = InboxCursor{to_underlying(last_cursor_) + 1};
   batch_.messages.push_back(message);
-  if (message.kind == MessageKind::kValve) stage_valve_report(message.source, message.payload);
+  if (message.kind == MessageKind::kValve) stage_valve_report(message);
   schedule_commit();
 }
 
@@ -85,16 +85,19 @@ GroupCommit::CommandUpdate* GroupCommit::stage_command(NodeId destination, Messa
   return &entry->second;
 }
 
-void GroupCommit::stage_valve_report(NodeId source, ByteView payload) {
-  const auto report = parse_valve_report(payload);
+void GroupCommit::stage_valve_report(const InboxMessage& message) {
+  const auto report = parse_valve_report(message.payload);
   // A disk proves only what has happened.
   if (!report || !report->is_applied()) return;
-  valve_reports_[source].push_back(*report);
+  WallTime logged_at = wall_clock_.get_wall_time();
+  if (const auto sent_at = to_wall_time(message.sent_at); sent_at && message.sent_error.count() > 0)
+    logged_at = std::min<WallTime>(logged_at, *sent_at + message.sent_error);
+  valve_reports_[message.source].push_back({*report, logged_at});
 }
 
-std::vector<ValveReport> GroupCommit::take_valve_reports(NodeId controller) {
+std::vector<DatedValveReport> GroupCommit::take_valve_reports(NodeId controller) {
   auto entry = valve_reports_.extract(controller);
-  return entry ? std::move(entry.mapped()) : std::vector<ValveReport>{};
+  return entry ? std::move(entry.mapped()) : std::vector<DatedValveReport>{};
 }
 
 void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome) {

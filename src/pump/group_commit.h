@@ -12,6 +12,12 @@
 
 namespace fieldmesh {
 
+struct DatedValveReport {
+  ValveReport report;
+  /// When the controller logged it, at the latest.
+  WallTime logged_at{};
+};
+
 /// Collects a pump's writes and commits them in one transaction. A failed commit keeps them for the
 /// next attempt. The Observer hears of a write only after it is durable.
 class GroupCommit {
@@ -35,7 +41,7 @@ class GroupCommit {
   /// advance_outcome().
   void stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome);
   /// Returns the reports of applied commands that stage_message() has had since the last call.
-  [[nodiscard]] std::vector<ValveReport> take_valve_reports(NodeId controller);
+  [[nodiscard]] std::vector<DatedValveReport> take_valve_reports(NodeId controller);
   /// Discards the staged messages of revoked controllers, and returns their ids by controller. None
   /// of them has been acknowledged.
   std::map<NodeId, std::vector<MessageId>> discard_revoked_messages();
@@ -70,7 +76,7 @@ class GroupCommit {
 
   /// Returns nullptr if this disk does not have the command.
   CommandUpdate* stage_command(NodeId destination, MessageId id);
-  void stage_valve_report(NodeId source, ByteView payload);
+  void stage_valve_report(const InboxMessage& message);
   ValveCommandStatus get_staged_status(const Command& stored) const;
   void schedule_commit();
   /// Returns true if `commands` and `cancels` are stored.
@@ -98,7 +104,7 @@ class GroupCommit {
   std::map<CommandKey, CommandUpdate> command_updates_;
   std::multimap<CommandKey, std::function<void()>> deferred_updates_;
   Instant deferred_retry_at_{};
-  std::map<NodeId, std::vector<ValveReport>> valve_reports_;
+  std::map<NodeId, std::vector<DatedValveReport>> valve_reports_;
   InboxCursor last_cursor_;
   Instant deadline_ = kNever;
   bool has_failed_ = false;

@@ -30,7 +30,7 @@ inline constexpr unsigned kMaxCommandRepeatCount = 5;
 inline constexpr Duration kMinSolicitationInterval = 2s;
 /// How often the path to a controller with queued commands is checked. Nothing is transmitted.
 inline constexpr Duration kReachabilityPollInterval = 200ms;
-/// A controller that is silent for this long may have left its standby, which fails its closes.
+/// A controller that is silent for this long may have left its standby, which takes no new close.
 inline constexpr Duration kMaxStandbySilence = 3min;
 /// Segments sealed under this many of the pump's latest revocation states are accepted.
 inline constexpr std::size_t kRecentStateCount = 16;

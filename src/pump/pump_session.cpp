@@ -25,6 +25,16 @@ void PumpSession::handle_departure() {
   valve_.handle_departure();
 }
 
+bool PumpSession::keeps_commands_as_standby() const {
+  const ValveSender& valve_sender = valve_.get_sender();
+  if (!record_ || !record_->has_standby_role || sender_.get_queued_count() > 0 ||
+      valve_sender.has_queued_open()) {
+    return false;
+  }
+  return is_on_standby() || (valve_sender.has_queued_close() &&
+                             valve_sender.get_newest_command_age() < kMaxValveDuration);
+}
+
 void PumpSession::update_ranges(bool is_owner) {
   if (receiver_) try_store_access([&] { receiver_->handle_state_change(is_owner); });
 }
@@ -211,7 +221,7 @@ void PumpSession::handle_control(const UpHeader& header, ByteView payload,
   if (!control) return;
   if (control->report) record_report(*control->report, header.counter);
   if (control->status) {
-    record_->is_secondary = record_->is_standby = false;
+    record_owner_role();
     sender_.handle_status(*control->status, header.counter, *record_);
     writes_.stage_controller(controller_, *record_);
   }
@@ -230,14 +240,25 @@ void PumpSession::handle_valve_status(const UpHeader& header, ByteView payload,
                                       const RevocationState& state) {
   const auto status = parse_status_payload(payload);
   if (!status) return;
-  if (!record_->is_standby) record_->is_secondary = false;
+  if (status->is_secondary) {
+    record_->has_standby_role = true;
+  } else {
+    record_owner_role();
+  }
   valve_.handle_status(*status, header.counter, state.digest);
 }
 
 void PumpSession::record_standby_role(const UpControl& control) {
   const bool is_standby = control.page->is_standby;
+  record_->has_standby_role |= is_standby;
   // The owner may command the valve before and after each session with a standby.
   if (std::exchange(record_->is_standby, is_standby) || is_standby) record_valve_doubt();
+}
+
+void PumpSession::record_owner_role() {
+  record_->is_secondary = record_->is_standby = false;
+  // The previous owner may have opened the valve since this pump's last observation.
+  if (std::exchange(record_->has_standby_role, false)) record_valve_doubt();
 }
 
 void PumpSession::handle_page(const InventoryPage& page, const ClockSample& clock) {

@@ -33,9 +33,13 @@ class PumpSession {
   bool is_on_standby() const {
     return has_keys() && record_->is_on_standby(context_.wall_clock.get_wall_time());
   }
-  /// True if a message or an open is queued, which a standby cannot send.
-  bool has_owner_command() const {
-    return sender_.get_queued_count() > 0 || valve_.get_sender().has_queued_open();
+  /// True if this pump can still deliver the queued commands as a standby. A close outlasts the
+  /// failover, for as long as an opening that preceded it can run.
+  bool keeps_commands_as_standby() const;
+  /// True if the next valve request is a close, which a secondary session can carry. If the
+  /// controller has ended that session, the close makes it start another.
+  bool can_send_standby_close() const {
+    return has_keys() && record_->has_standby_role && valve_.get_sender().has_queued_close();
   }
   /// Starts a new DiskGeneration, and ends the stored session so that the controller learns of it.
   void handle_restore();
@@ -114,6 +118,8 @@ class PumpSession {
   void handle_valve_status(const UpHeader& header, ByteView payload, const RevocationState& state);
   /// Takes InventoryPage::is_standby from `control`, whose page is new.
   void record_standby_role(const UpControl& control);
+  /// The controller has addressed this pump as its owner.
+  void record_owner_role();
   void handle_page(const InventoryPage& page, const ClockSample& clock);
   void handle_ping_reply(const UpHeader& header, ByteView payload);
   void record_report(const DeviceReport& report, std::uint16_t counter);

@@ -37,6 +37,8 @@ struct Command {
   Instant accepted_at{};
   /// How long before `accepted_at` its client has issued it. It is not stored.
   Duration wait_time{};
+  /// OpenOrigin::no_other_pump_since. It is not stored.
+  std::optional<WallTime> no_other_pump_since;
 };
 
 /// A client's request to withdraw the valve commands for `destination`.

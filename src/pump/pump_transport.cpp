@@ -71,7 +71,7 @@ void PumpTransport::handle_state_change() {
         previous_table, controller, get_assumed_pump(controller));
     // Before a controller's first report, the pump cannot tell where a new table sends it.
     const bool may_be_moved = table != previous_table && get_assumed_pump(controller) == kNoNode;
-    const bool was_standby = session.get_record() && session.get_record()->is_standby;
+    const bool was_standby = session.get_record() && session.get_record()->has_standby_role;
     if (is_moved || was_standby || may_be_moved || has_missed_table ||
         context_.revocations.has_lost_orders())
       session.record_valve_doubt();
@@ -82,7 +82,7 @@ void PumpTransport::handle_state_change() {
                              get_provisioned_pump(controller) == kNoNode;
     // That also follows handle_restore(), after which a missing record proves nothing.
     const bool is_revoked = context_.is_either_revoked(controller);
-    const bool has_left = is_moved && (!session.is_on_standby() || session.has_owner_command());
+    const bool has_left = is_moved && !session.keeps_commands_as_standby();
     if ((has_left || is_revoked) && (!is_deferred || (is_revoked && session.get_record())))
       session.handle_departure();
     inventories_.restart_timeout(controller);
@@ -175,7 +175,8 @@ std::vector<ControllerStatus> PumpTransport::list_controllers() const {
         .has_current_key = record->state_digest == context_.revocations.get_state().digest,
         .is_revoked = context_.revocations.is_revoked(id),
         .is_moved_away = is_moved_away(id),
-        .is_on_standby = session.is_on_standby() && is_moved_away(id),
+        .is_on_standby = session.is_on_standby() && is_moved_away(id) &&
+                         !context_.revocations.is_revoked(context_.identity.get_id()),
         .queued_command_count = session.get_queued_count()};
     status.firmware = record->report.firmware;
     if (record->battery_percent <= 100) status.battery_percent = record->battery_percent;
@@ -216,10 +217,11 @@ NodeId PumpTransport::get_assumed_pump(NodeId controller) const {
 }
 
 ValveState PumpTransport::get_valve_state(NodeId controller) const {
-  if (is_moved_away(controller) && !is_on_standby(controller)) return {ValvePosition::kUnknown};
   const auto session = sessions_.find(controller);
   const ControllerRecord* record =
       has_heard_controller(controller) ? &*session->second.get_record() : nullptr;
+  if (is_moved_away(controller) && !(record && record->has_standby_role))
+    return {ValvePosition::kUnknown};
   return infer_valve_state(store_, controller, context_.revocations.is_revoked(controller),
                            context_.wall_clock.get_wall_time(), record);
 }
@@ -268,15 +270,11 @@ CommandPolicy PumpTransport::make_command_policy() {
           .prepare_message = [this] { loans_.store_table_version(); }};
 }
 
-bool PumpTransport::is_on_standby(NodeId controller) const {
-  const auto session = sessions_.find(controller);
-  return session != sessions_.end() && session->second.is_on_standby();
-}
-
 bool PumpTransport::has_departed(NodeId controller) const {
   if (get_provisioned_pump(controller) == kNoNode)
     return is_moved_away(controller) || context_.is_either_revoked(controller);
-  return has_queued_command(controller) && !is_on_standby(controller) && is_moved_away(controller);
+  return has_queued_command(controller) && !sessions_.at(controller).keeps_commands_as_standby() &&
+         is_moved_away(controller);
 }
 
 bool PumpTransport::has_queued_command(NodeId controller) const {
@@ -336,7 +334,7 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
 void PumpTransport::apply_loans(NodeId controller, PumpSession& session) {
   if (is_moved_away(controller)) {
     if (!session.is_on_standby()) session.record_valve_doubt();
-    session.handle_departure();
+    if (!session.keeps_commands_as_standby()) session.handle_departure();
   } else if (const auto stream =
                  loans_.find_renewal_stream(controller, get_provisioned_pump(controller))) {
     // The lender may have closed the valve since.

@@ -114,7 +114,6 @@ class PumpTransport {
   CommandPolicy make_command_policy();
   [[nodiscard]] tl::expected<MessageId, SendError> commit_command(
       tl::expected<MessageId, SendError> staged_id);
-  bool is_on_standby(NodeId controller) const;
   /// See CommandPolicy::has_departed.
   bool has_departed(NodeId controller) const;
   bool has_queued_command(NodeId controller) const;

@@ -26,22 +26,27 @@ ValveState infer_observed_state(const ControllerRecord& record, bool is_revoked,
   const ValveObservation& observation = record.valve;
   const auto& opening = observation.opening;
   ValveState state{.position = ValvePosition::kUnknown};
+  if (observation.version != ValveVersion{}) state.observed_at = observation.observed_at;
+  const ValvePosition position = opening ? ValvePosition::kOpen : ValvePosition::kClosed;
+  if (state.observed_at) state.observed_position = position;
+  if (record.has_standby_role && !record.is_on_standby(now)) return state;
   // After a step back, the end of an opening may have passed. A revoked controller reports none.
   state.is_overdue =
       opening && !is_revoked &&
       (now > opening->closes_at + kMaxReportDelay || has_stepped_back(record.last_seen_at, now));
-  if (observation.version != ValveVersion{}) state.observed_at = observation.observed_at;
   // A lost disk or another pump may have held a later command, such as a longer open.
   if (record.is_valve_in_doubt) return state;
   if (observation.version != ValveVersion{}) state.version = observation.version;
+  // The owner can open the valve or prolong its opening at any time, unknown to a standby.
+  if (record.has_standby_role && !opening) return state;
   // Only this pump can open the valve of a controller that it hears.
   if (!opening) state.observed_at = std::max(observation.observed_at, record.last_seen_at);
-  if (opening) state.closes_at = opening->closes_at;
+  state.observed_position = position;
+  if (opening && !record.has_standby_role) state.closes_at = opening->closes_at;
   // An order that this pump lacks may have moved a silent controller.
   const bool is_unknown =
       is_revoked ? opening.has_value() : std::chrono::abs(now - record.last_seen_at) >= kMaxSilence;
-  if (!is_unknown && !state.is_overdue)
-    state.position = opening ? ValvePosition::kOpen : ValvePosition::kClosed;
+  if (!is_unknown && !state.is_overdue) state.position = position;
   return state;
 }
 
@@ -93,7 +98,10 @@ ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_
   for (std::size_t index = commands.size(); index-- > 0;) {
     const Command& command = commands[index];
     if (!is_outcome_pending(command.valve_outcome)) continue;
-    if (is_revoked) return {.position = ValvePosition::kUnknown, .observed_at = state.observed_at};
+    if (is_revoked)
+      return {.position = ValvePosition::kUnknown,
+              .observed_at = state.observed_at,
+              .observed_position = state.observed_position};
     const ValveCommandStatus status = make_valve_status(command);
     const bool is_open = status.command.action == ValveAction::kOpen;
     state.position = is_open ? ValvePosition::kOpening : ValvePosition::kClosing;

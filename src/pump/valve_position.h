@@ -19,6 +19,8 @@ struct ValveState {
   std::optional<ValveVersion> version;
   /// When the pump had the last evidence of the controller's position.
   std::optional<WallTime> observed_at;
+  /// kClosed or kOpen: what that evidence showed. kUnknown without `observed_at`.
+  ValvePosition observed_position = ValvePosition::kUnknown;
 };
 
 /// Returns the valve commands, newest first, back to the last final one that may have had an

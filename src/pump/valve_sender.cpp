@@ -112,7 +112,8 @@ bool ValveSender::fail_queued_commands() {
   return may_have_run;
 }
 
-void ValveSender::handle_status(const ValveStatus& status, Instant asked_at) {
+void ValveSender::handle_status(const ValveStatus& status, Instant asked_at,
+                                WallTime other_pump_command_at) {
   if (std::exchange(clock_boot_, status.version.boot) != status.version.boot)
     controller_clock_ = {};
   controller_clock_.add_sample(status.time, context_.clock.get_time());
@@ -121,8 +122,9 @@ void ValveSender::handle_status(const ValveStatus& status, Instant asked_at) {
     const ValveOutcome outcome = find_outcome(command, status);
     command.awaits_report =
         outcome == ValveOutcome::kUnknown && command.reported_outcome == ValveOutcome::kNone;
-    if (outcome == ValveOutcome::kNone || (command.awaits_report && !status.has_delivered_reports))
-      return false;
+    // Only the owner gets every report.
+    const bool expects_report = !status.has_delivered_reports && !status.is_secondary;
+    if (outcome == ValveOutcome::kNone || (command.awaits_report && expects_report)) return false;
     stage_outcome(command, outcome);
     return true;
   });
@@ -134,7 +136,7 @@ void ValveSender::handle_status(const ValveStatus& status, Instant asked_at) {
     const auto next = queue_.erase(find_next_command(), find_next_command());  // Now mutable.
     const bool needs_version = next->is_open() || next->valve.if_version;
     if (!needs_version || next->expected_version || asked_at < next->accepted_at) return;
-    const ValveOutcome outcome = bind_command(*next, status, asked_at);
+    const ValveOutcome outcome = bind_command(*next, status, asked_at, other_pump_command_at);
     if (outcome == ValveOutcome::kNone) return;
     stage_outcome(*next, outcome);
     queue_.erase(next);
@@ -181,8 +183,19 @@ ValveOutcome ValveSender::find_outcome(const QueuedCommand& command, const Valve
                                                            : ValveOutcome::kPrecedesOtherPump;
 }
 
+bool ValveSender::awaits_earlier_reports(const QueuedCommand& command,
+                                         const ValveStatus& status) const {
+  // A barrier after the boot is later than any command of an earlier boot.
+  return command.no_other_pump_since && !status.has_delivered_reports &&
+         status.barrier == Instant{} &&
+         context_.wall_clock.get_wall_time() - status.time.time_since_epoch() >=
+             *command.no_other_pump_since;
+}
+
 ValveOutcome ValveSender::bind_command(QueuedCommand& command, const ValveStatus& status,
-                                       Instant asked_at) {
+                                       Instant asked_at, WallTime other_pump_command_at) {
+  if (command.no_other_pump_since && other_pump_command_at >= *command.no_other_pump_since)
+    return ValveOutcome::kPrecedesOtherPump;
   const ValveVersion version = command.valve.if_version.value_or(status.version);
   if (!is_version_match(command.valve.action, version, status.version))
     return ValveOutcome::kVersionConflict;
@@ -198,6 +211,7 @@ ValveOutcome ValveSender::bind_command(QueuedCommand& command, const ValveStatus
                                        : ValveOutcome::kPrecedesOtherPump;
   }
   barrier_sample_count_ = 0;
+  if (awaits_earlier_reports(command, status)) return ValveOutcome::kNone;
   command.expected_version = command.valve.min_version = version;
   return ValveOutcome::kNone;
 }

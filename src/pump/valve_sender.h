@@ -41,8 +41,9 @@ class ValveSender {
   /// No status will arrive. Returns true if a command may have run without the pump's knowledge.
   [[nodiscard]] bool fail_queued_commands();
 
-  /// `asked_at` is when the request was sent that `status` answers.
-  void handle_status(const ValveStatus& status, Instant asked_at);
+  /// `asked_at` is when the request was sent that `status` answers. `other_pump_command_at` is
+  /// as in ControllerRecord, and includes the barrier of `status`.
+  void handle_status(const ValveStatus& status, Instant asked_at, WallTime other_pump_command_at);
   /// Takes a report for which is_applied(). A command that is under way still waits for its status,
   /// so that its outcome and the valve's position change together.
   void handle_report(const ValveReport& report);
@@ -55,6 +56,10 @@ class ValveSender {
   unsigned get_barrier_sample_count() const { return barrier_sample_count_; }
 
   std::size_t get_queued_count() const { return queue_.size(); }
+  /// Requires a queued command.
+  Duration get_newest_command_age() const {
+    return context_.wall_clock.get_wall_time() - queue_.back().created_at;
+  }
   /// True if plan_request() has a request. Any other queued command only waits for a report.
   bool has_request() const { return find_next_command() != queue_.end(); }
   /// True if plan_request() is for an open that may yet run.
@@ -101,9 +106,13 @@ class ValveSender {
   void complete_overtaken_closes(const ValveStatus& status);
   /// Returns the outcome that `status` proves, kUnknown if none can, or kNone if a later one will.
   static ValveOutcome find_outcome(const QueuedCommand& command, const ValveStatus& status);
+  /// True if `command` depends on another pump's commands in an earlier boot of the controller,
+  /// whose reports may not all have arrived.
+  bool awaits_earlier_reports(const QueuedCommand& command, const ValveStatus& status) const;
   /// Binds an unsent command to the version of `status`, which is newer than its acceptance.
   /// Returns the outcome that ends it instead, or kNone.
-  ValveOutcome bind_command(QueuedCommand& command, const ValveStatus& status, Instant asked_at);
+  ValveOutcome bind_command(QueuedCommand& command, const ValveStatus& status, Instant asked_at,
+                            WallTime other_pump_command_at);
   /// Stages QueuedCommand::reported_outcome instead, if there is one.
   void stage_outcome(const QueuedCommand& command, ValveOutcome outcome);
 

@@ -64,7 +64,12 @@ void ValveSession::handle_contact() {
   if (!record_) return;
   auto& opening = record_->valve.opening;
   const WallTime now = context_.wall_clock.get_wall_time();
-  for (const ValveReport& report : writes_.take_valve_reports(controller_)) {
+  WallTime& other_pump_command_at = record_->other_pump_command_at;
+  // A clock that was ahead must not cancel opens until it is reached again.
+  other_pump_command_at = std::min(other_pump_command_at, now);
+  for (const auto& [report, logged_at] : writes_.take_valve_reports(controller_)) {
+    if (report.outcome == ValveOutcome::kApplied && is_other_pumps_report(report))
+      other_pump_command_at = std::max(other_pump_command_at, logged_at);
     sender_.handle_report(report);
     if (!is_end_of_opening(report.outcome) || !opening || opening->command_id != report.command_id)
       continue;
@@ -75,6 +80,13 @@ void ValveSession::handle_contact() {
     if (report.outcome == ValveOutcome::kInterrupted) is_query_needed_ = true;
   }
   is_query_needed_ |= opening && now > opening->closes_at + kEndReportTimeout;
+}
+
+bool ValveSession::is_other_pumps_report(const ValveReport& report) const {
+  bool is_own = false;
+  try_store_access(
+      [&] { is_own = writes_.find_valve_status(controller_, report.command_id).has_value(); });
+  return !is_own;
 }
 
 void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counter,
@@ -89,12 +101,23 @@ void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counte
     last_asked_at_ = asked_at;
     window_.record_round_trip(now - *asked_at);
   }
+  // This pump is no standby of the controller, or is one no longer.
+  if (status.version == ValveVersion{}) {
+    if (sender_.has_queued_close()) handle_departure();
+    return;
+  }
+  // The barrier is more exact than a report, but covers only this boot of the controller.
+  if (status.barrier != Instant{}) {
+    record_->other_pump_command_at =
+        context_.wall_clock.get_wall_time() -
+        std::chrono::floor<WallTime::duration>(status.time - status.barrier);
+  }
   // The reports of commands that a move has ended may have gone to the other pump.
   for (const ValveResult& result : status.results) {
     if (record_->is_valve_in_doubt && result.outcome == ValveOutcome::kApplied)
       writes_.stage_valve_outcome(controller_, result.command_id, result.outcome);
   }
-  sender_.handle_status(status, *asked_at);
+  sender_.handle_status(status, *asked_at, record_->other_pump_command_at);
   observe_valve(status, state);
   next_query_at_ = std::max(next_query_at_, now + kMinQueryInterval);
 }
@@ -125,7 +148,7 @@ void ValveSession::observe_valve(const ValveStatus& status, const StateDigest& s
   writes_.stage_controller(controller_, *record_);
   // A damaged page must not stop the commands, so a failed read only postpones the comparison.
   // A standby does not know the owner's commands.
-  bool is_compared = record_->is_standby;
+  bool is_compared = record_->has_standby_role;
   if (!is_compared && !sender_.has_request())
     try_store_access([&] { is_compared = compare_commands(status); });
   is_query_needed_ = !is_compared || record_->is_valve_in_doubt || sender_.get_queued_count() > 0;

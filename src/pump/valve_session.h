@@ -54,6 +54,8 @@ class ValveSession {
   void send_query(ValveQueryLimiter& limiter);
 
  private:
+  /// True unless `report` is of a command in this pump's database.
+  bool is_other_pumps_report(const ValveReport& report) const;
   /// Stores `status`, and compares it with the stored commands unless one is under way.
   void observe_valve(const ValveStatus& status, const StateDigest& state);
   /// Returns false if only a later status can complete the comparison.

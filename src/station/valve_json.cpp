@@ -64,7 +64,8 @@ nlohmann::ordered_json encode_valve_state(const ValveState& state) {
           {"closes_us", encode_optional_time(state.closes_at)},
           {"overdue", state.is_overdue},
           {"version", encode_optional_version(state.version)},
-          {"observed_us", encode_optional_time(state.observed_at)}};
+          {"observed_us", encode_optional_time(state.observed_at)},
+          {"observed_position", kValvePositionNames.at(to_underlying(state.observed_position))}};
 }
 
 }  // namespace fieldmesh::station

@@ -10,12 +10,15 @@ import test_console
 import test_moves
 import test_station_mqtt
 from local_mesh import LEAF, PUMP, RELAY, wait_until
+from local_station import LocalStation
+from program_support import list_results
 from test_console import get_row_selector
 from test_moves import OLD_PUMP, SUCCESSOR, open_valve
 
 browser = test_console.browser
 provisioned_network = test_moves.provisioned_network
 FAILOVER_LIMIT_S = 120
+PROGRAM_DELAY_S = 10
 
 
 def list_standbys(run_fieldmesh):
@@ -65,7 +68,8 @@ def test_standby_serves_a_dead_pumps_controllers_until_it_returns(
     browser.wait_for_text("#detail-summary", "standby")
     browser.wait_for_text("#valve-state", "Open")
     browser.click_element("#close-valve")
-    browser.wait_for_text("#valve-state", "Closed")
+    browser.wait_for_text("#valve-observed", "closed")
+    browser.wait_for_text("#valve-state", "Unknown")
 
     assert broker.read_event("standby")["text"] == "during"
     assert broker.queues["up"].empty()
@@ -85,6 +89,72 @@ def test_standby_serves_a_dead_pumps_controllers_until_it_returns(
     wait_until(lambda: list_endings(station, OLD_PUMP) == [("close", "unknown")] * 2)
     assert list_endings(station, OLD_PUMP, PUMP) == [("close", "operator")] * 2
     open_valve(run_on_node, OLD_PUMP)
+
+
+def fail_over(local_mesh, station, run_on_node):
+    """Kills OLD_PUMP while RELAY's valve is open, and returns once RELAY reports to PUMP."""
+    local_mesh.start_nodes(LEAF, OLD_PUMP)
+    station.start_server()
+    open_valve(run_on_node, OLD_PUMP)
+    local_mesh.stop_node(OLD_PUMP)
+    run_on_node(RELAY, "send", "during")
+    wait_until(lambda: station.get_reading_texts("standby=true"), FAILOVER_LIMIT_S)
+
+
+def test_close_at_a_standby_outlasts_the_failover_and_stops_a_program(
+    station, local_mesh, run_on_node
+):
+    sites = "--sites=identities/sites.json"
+    fail_over(local_mesh, station, run_on_node)
+    local_mesh.stop_node(RELAY)
+    run_on_node(PUMP, "valve", "close", RELAY, sites)
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(OLD_PUMP, RELAY)
+    run_on_node(RELAY, "send", "returned", "--wait")
+    open_valve(run_on_node, OLD_PUMP)
+
+    owner = LocalStation(local_mesh)
+    owner.directory = local_mesh.get_data_directory(OLD_PUMP)
+    owner.update_site(RELAY, block="South")
+    start_s = time.time() + PROGRAM_DELAY_S
+    start = time.strftime("%H:%M:%S", time.gmtime(start_s))
+    options = ["--start", start, "--time-zone=UTC", "--step=South:10m"]
+    owner.run_command("program", "set", "night", *options, "--sites", owner.site_list_path)
+    wait_until(lambda: time.time() > start_s)
+    local_mesh.start_nodes(PUMP)
+    standby, relay = local_mesh.connect_client(PUMP), local_mesh.connect_client(RELAY)
+
+    def get_close_state():
+        return standby.call_method("valve_status", controller=RELAY)["commands"][0]["state"]
+
+    wait_until(lambda: get_close_state() == "applied")
+    assert not relay.call_method("valve_state")["open"]
+    wait_until(lambda: station.get_json("controllers")["rows"] == [])
+    status = run_on_node(PUMP, "valve", "status", RELAY, sites).stdout
+    assert "unknown (last observed closed)" in status
+    assert "close_unconfirmed" not in station.get_alarms()
+
+    def list_decided_results():
+        runs = owner.get_json("programs/runs")["runs"]
+        return [result for run in runs for _, result in list_results(run) if result != "waiting"]
+
+    # The run has begun before the close, and the station only now sends its first open.
+    owner.start_server()
+    assert wait_until(list_decided_results) == ["overridden"]
+    assert not relay.call_method("valve_state")["open"]
+
+
+def test_revoked_standby_raises_an_alarm_for_its_close_and_ends_the_failover(
+    station, local_mesh, run_fieldmesh, run_on_node
+):
+    fail_over(local_mesh, station, run_on_node)
+    local_mesh.stop_node(RELAY)
+    run_on_node(PUMP, "valve", "close", RELAY, "--sites=identities/sites.json")
+    assert "failover_active" in station.get_alarms()
+    # No neighbour confirms the order to a revoked node.
+    run_on_node(PUMP, "submit", run_fieldmesh("revoke", PUMP, "--yes").stdout, expected_status=1)
+    wait_until(lambda: "close_unconfirmed" in station.get_alarms())
+    assert {"pump_revoked", "failover_active"} & set(station.get_alarms()) == {"pump_revoked"}
 
 
 def test_standbys_follow_provisioning_orders_and_replacements(provisioned_network, run_fieldmesh):

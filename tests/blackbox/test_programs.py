@@ -53,7 +53,9 @@ def test_limit_counts_an_unconfirmed_valve_across_a_restart(logs, station, run_o
     station.mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
     run_on_node(PUMP, "valve", "close", RELAY)
     restart_pump(logs, max_open=1)
-    assert "limit is 1" in open_valve(THIEF, expected_status=1).stderr
+    refusal = open_valve(THIEF, expected_status=1).stderr
+    assert "limit is 1" in refusal and "1 must be confirmed as closed" in refusal
+    assert "whether the pump stored" not in refusal
     station.post_json(f"controllers/{THIEF}/valve", 409, action="open", duration_s=60)
     station.mesh.nodes[RELAY].send_signal(signal.SIGCONT)
     wait_until(lambda: station.get_json("open-valves") == {"max_open": 1, "open_count": 0})

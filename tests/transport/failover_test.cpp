@@ -23,6 +23,37 @@ struct FailoverTest : testing::Test, HolderTestbed {
     run_for(2s);
     ASSERT_TRUE(controller.is_valve_open);
   }
+  /// Returns a close of an open valve, which the standby has accepted and, being silent, could not
+  /// deliver before the controller returned to its owner.
+  MessageId strand_close() {
+    open_valve();
+    path.unreachable_ids = {kPumpId};
+    send_readings(3);
+    path.silent_ids = {standby_id};
+    const auto id = standby.transport->send_valve_command(kControllerId, kCloseCommand);
+    path.unreachable_ids = {};
+    run_for(10min);
+    EXPECT_TRUE(controller.is_valve_open);
+    return id.value();
+  }
+  /// Closes the valve at the standby, during a failover that has not ended afterwards.
+  void close_at_standby() {
+    path.unreachable_ids = {kPumpId};
+    send_readings(3);
+    const auto id = standby.transport->send_valve_command(kControllerId, kCloseCommand);
+    run_for(2s);
+    ASSERT_EQ(get_outcome(standby, id.value()), ValveOutcome::kApplied);
+  }
+  /// Returns the outcome of an open that a program's run from `start` sends now.
+  ValveOutcome run_program_open(WallTime start) {
+    const auto id = pump.transport->stage_valve_command(
+        kControllerId, {ValveAction::kOpen, 1h, 1h}, {},
+        {.token = pump.transport->make_valve_token(), .no_other_pump_since = start});
+    EXPECT_TRUE(pump.transport->commit_commands());
+    path.unreachable_ids = {};
+    run_for(2min);
+    return get_outcome(pump, id.value());
+  }
   NodeId get_standby_id() const { return controller.transport->get_standby_id(); }
   static ValvePosition get_position(const Pump& node) {
     return node.transport->get_valve_state(kControllerId).position;
@@ -154,7 +185,8 @@ TEST_F(FailoverTest, StandbyClosesAnIdleControllersValveButCannotOpenIt) {
   run_for(2s);
   EXPECT_FALSE(controller.is_valve_open);
   EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kApplied);
-  EXPECT_EQ(get_position(standby), ValvePosition::kClosed);
+  EXPECT_EQ(standby.transport->get_valve_state(kControllerId).observed_position,
+            ValvePosition::kClosed);
 
   path.silent_ids = {};
   run_for(40s);
@@ -198,14 +230,145 @@ TEST_F(FailoverTest, OpenThatWaitedAtTheOwnerDoesNotUndoAStandbysClose) {
   EXPECT_EQ(get_outcome(pump, id), ValveOutcome::kPrecedesOtherPump);
 }
 
-TEST_F(FailoverTest, StandbyGivesUpACloseForAControllerThatHasLeftUnnoticed) {
+TEST_F(FailoverTest, ProgramDoesNotOpenAValveThatAStandbyHasClosedDuringItsRun) {
+  const WallTime start = environment.get_wall_time();
+  close_at_standby();
+  run_for(10s);
+  const WallTime later_start = environment.get_wall_time();
+  run_for(10s);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
+  controller.restart_node();
+  pump.restart_node();
+  run_for(1min);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
+  EXPECT_EQ(controller.valve_open_count, 0U);
+  EXPECT_EQ(run_program_open(later_start), ValveOutcome::kApplied);
+}
+
+TEST_F(FailoverTest, ProgramWaitsForTheReportOfAStandbysCloseInAnEarlierBoot) {
+  const WallTime start = environment.get_wall_time();
+  close_at_standby();
+  controller.restart_node();
+  run_for(1min);
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpValve);
+  };
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kNone);
+  path.settings.drop_filter = {};
+  run_for(2min);
+  EXPECT_EQ(pump.disk.pump_store.list_valve_commands(kControllerId, 1).at(0).valve_outcome,
+            ValveOutcome::kPrecedesOtherPump);
+  EXPECT_EQ(controller.valve_open_count, 0U);
+}
+
+TEST_F(FailoverTest, ProgramOpensAfterARestartThatFollowsAStandbysCloseBeforeItsRun) {
+  close_at_standby();
+  run_for(1min);
+  const WallTime start = environment.get_wall_time();
+  controller.restart_node();
+  run_for(1min);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kApplied);
+}
+
+TEST_F(FailoverTest, StandbyDeliversItsCloseAfterTheControllerHasReturned) {
+  const MessageId id = strand_close();
+  EXPECT_EQ(get_position(standby), ValvePosition::kClosing);
+  EXPECT_TRUE(standby.transport->get_valve_state(kControllerId).is_overdue);
+  path.silent_ids = {};
+  run_for(1min);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kApplied);
+  EXPECT_EQ(get_position(pump), ValvePosition::kClosed);
+  EXPECT_EQ(get_standby_id(), kNoNode);
+  open_valve();
+  path.history.clear();
+  run_for(5min);
+  EXPECT_EQ(std::ranges::count(path.history, standby_id, &Datagram::destination), 0);
+  EXPECT_TRUE(controller.is_valve_open);
+  EXPECT_EQ(get_position(standby), ValvePosition::kUnknown);
+}
+
+TEST_F(FailoverTest, RestoredStandbyDeliversItsCloseToARestartedController) {
+  const MessageId id = strand_close();
+  controller.restart_node();
+  run_for(20s);
+  open_valve();
+  standby.restart_node();
+  standby.transport->handle_restore();
+  path.silent_ids = {};
+  run_for(1min);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kApplied);
+}
+
+TEST_F(FailoverTest, StandbyDeliversItsCloseAfterTheControllerHasChosenTheOtherOne) {
+  open_valve();
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  path.silent_ids = {standby_id};
+  const MessageId id = standby.transport->send_valve_command(kControllerId, kCloseCommand).value();
+  send_readings(8);
+  ASSERT_EQ(get_standby_id(), second_standby.identity.get_id());
+  path.silent_ids = {};
+  send_readings(2);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kApplied);
+}
+
+TEST_F(FailoverTest, ForgedClosesOfADeadStandbyDoNotStopTheReadings) {
+  path.unreachable_ids = {kPumpId};
+  const NodeId dead_id = second_standby.identity.get_id();
+  path.silent_ids = {dead_id};
+  send_readings(3);
+  for (int step = 0; step < 600; ++step) {
+    if (step % 30 == 0) controller.send_messages(1);
+    controller.transport->handle_segment(dead_id, Bytes<1>{to_underlying(SegmentType::kDownValve)});
+    run_for(1s);
+  }
+  EXPECT_GE(standby.read_numbers(MessageKind::kStandby).size(), 19U);
+}
+
+TEST_F(FailoverTest, ControllerRefusesTheCloseOfAPumpThatIsNoLongerItsStandby) {
+  const MessageId id = strand_close();
+  apply_order(environment.authority.sign_standbys({{kPumpId, {}}}).value());
+  path.silent_ids = {};
+  run_for(1min);
+  EXPECT_TRUE(controller.is_valve_open);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kUnknown);
+}
+
+TEST_F(FailoverTest, StandbyGivesUpACloseThatIsOlderThanAnyOpening) {
+  const MessageId id = strand_close();
+  run_for(23h);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kNone);
+  run_for(2h);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kUnknown);
+}
+
+TEST_F(FailoverTest, ValveClosesWhenItsStandbyLosesADiskThatMayHoldAClose) {
+  open_valve();
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  standby.restart_node();
+  send_readings(2);
+  ASSERT_TRUE(controller.is_valve_open);
+  replace_disk(standby);
+  send_readings(2);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(FailoverTest, StandbyDoesNotShowClosedAfterTheOwnerHasOpenedTheValve) {
   path.unreachable_ids = {kPumpId};
   send_readings(3);
   path.unreachable_ids = {};
   path.silent_ids = {standby_id};
-  const MessageId id = standby.transport->send_valve_command(kControllerId, kCloseCommand).value();
-  run_for(4min);
-  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kUnknown);
+  const WallTime left_at = environment.get_wall_time();
+  run_for(20s);
+  open_valve();
+  const ValveState state = standby.transport->get_valve_state(kControllerId);
+  EXPECT_EQ(state.position, ValvePosition::kUnknown);
+  EXPECT_EQ(state.observed_position, ValvePosition::kClosed);
+  EXPECT_LE(state.observed_at.value(), left_at);
 }
 
 TEST_F(FailoverTest, StandbyThatBecomesTheOwnerStoresItsReadingsInOrder) {
@@ -262,6 +425,19 @@ TEST_F(FailoverTest, OrderReplacesTheStandbysOfTheIdentity) {
   send_readings(4);
   EXPECT_EQ(get_standby_id(), kNoNode);
   EXPECT_EQ(controller.transport->get_queued_count(), 4U);
+}
+
+TEST_F(FailoverTest, FullListOfRevokedPumpsKeepsThoseThatALostOrderWouldRestore) {
+  revoke_pump(standby);
+  for (std::uint32_t index = 0; index < 2 * RevokedPumpIds::capacity(); ++index) {
+    const NodeId id{100 + index};
+    apply_order(environment.authority.sign_standbys({{kPumpId, {id}}}).value());
+    apply_order(environment.authority.sign_revocation({&id, 1}).value());
+    run_for(10s);
+    const FlashMessageStore& store = controller.transport->get_store();
+    ASSERT_TRUE(store.is_pump_revoked(id)) << "index " << index;
+    ASSERT_TRUE(store.is_pump_revoked(standby_id)) << "index " << index;
+  }
 }
 
 TEST_F(FailoverTest, RevokedStandbyGetsNothingMore) {

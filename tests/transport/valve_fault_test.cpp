@@ -32,6 +32,7 @@ class ValveCampaign : Testbed {
     enable_failover({kPumpId, kSecondPumpId});
     run_random_actions(60);
     check_end_of_faults();
+    oracle_.check_standby_completion();
     return std::ranges::count_if(
         standby_closes_, [](const ClientRequest* request) { return request->run_count > 0; });
   }
@@ -204,8 +205,10 @@ class ValveCampaign : Testbed {
     const bool is_retry = request.first_number.has_value();
     oracle_.record_command(node, *id, request, is_stored, &node == &get_current_pump());
     last_command_id_ = *id;
-    if (node.identity.get_id() == controller.transport->get_standby_id() && !request.is_open())
+    if (node.identity.get_id() == controller.transport->get_standby_id() && !request.is_open()) {
       standby_closes_.push_back(&request);
+      oracle_.record_standby_close(*id);
+    }
     const bool is_certain_close =
         !request.is_open() && !request.is_conditional() && !is_retry && request.run_count == 0;
     closing_pump_ = is_stored && is_certain_close ? &node : nullptr;
@@ -330,13 +333,8 @@ class ValveCampaign : Testbed {
       run_for(step_duration);
       oracle_.check_commands();
       may_have_lost_order_ &= !has_last_order(controller);
-      for (PumpTestNode* node : list_pumps()) {
-        // No order tells a standby that the owner has returned, so the same bound on age applies.
-        const bool may_be_standby =
-            !controller.identity.standbys.empty() && node != &get_current_pump();
-        oracle_.check_position(*node,
-                               has_last_order(*node) && !may_have_lost_order_ && !may_be_standby);
-      }
+      for (PumpTestNode* node : list_pumps())
+        oracle_.check_position(*node, has_last_order(*node) && !may_have_lost_order_);
     }
   }
 

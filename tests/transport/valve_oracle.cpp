@@ -143,6 +143,14 @@ void ValveOracle::check_completion(const PumpTestNode& current_pump) const {
   }
 }
 
+void ValveOracle::check_standby_completion() const {
+  for (const auto& [id, command] : commands_) {
+    EXPECT_TRUE(!command.is_from_standby || !command.status ||
+                is_final_state(command.status->state))
+        << "V4: close " << command.number << " of a standby has no outcome";
+  }
+}
+
 std::ostream& ValveOracle::start_trace_line() {
   return trace_ << '\n' << testbed_.environment.now.time_since_epoch() / 1ms << " ms: ";
 }

@@ -36,6 +36,8 @@ class ValveOracle {
   /// `is_owner` means that the latest assignments give the controller to `pump`.
   void record_command(PumpTestNode& pump, MessageId id, ClientRequest& request, bool is_stored,
                       bool is_owner);
+  /// The recorded command `id` is a close that the controller's present standby has accepted.
+  void record_standby_close(MessageId id) { commands_.at(id).is_from_standby = true; }
   /// The disk of `pump` is replaced, so its commands may return to an earlier state.
   void forget_states(const PumpTestNode& pump);
   /// True if the present disk of `pump` has a command of `request`.
@@ -48,6 +50,8 @@ class ValveOracle {
   void check_position(PumpTestNode& pump, bool is_informed);
   /// V4, for the commands of `current_pump` and those that another has accepted as the owner.
   void check_completion(const PumpTestNode& current_pump) const;
+  /// V4, for the closes of record_standby_close().
+  void check_standby_completion() const;
 
   std::ostream& start_trace_line();
   std::ostream& get_trace_line() { return trace_; }
@@ -67,6 +71,7 @@ class ValveOracle {
     /// A pump has said that it has no effect.
     bool is_ruled_out = false;
     bool is_from_owner = false;
+    bool is_from_standby = false;
     unsigned run_count = 0;
   };
 

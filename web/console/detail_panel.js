@@ -189,10 +189,11 @@ export class DetailPanel {
     setTextById("detail-name", formatName(controller));
     setTextById("detail-summary", formatSummary(controller, this.nowUs));
     const { label, tone } = describeValve(controller.valve_state);
-    const { observed_us } = controller.valve_state;
+    const { observed_us, observed_position } = controller.valve_state;
     setTextById("valve-state", label, tone);
     setTextById("valve-observed", observed_us === null
-      ? "Position not observed" : `Position observed ${formatAge(observed_us, this.nowUs)}`);
+      ? "Position not observed"
+      : `Position observed ${formatAge(observed_us, this.nowUs)}: ${observed_position}`);
     this.refreshHistory();
   }
 

@@ -141,6 +141,7 @@ export interface ValveState {
   closes_us: number | null;
   overdue: boolean;
   observed_us: number | null;
+  observed_position: "closed" | "open" | "unknown";
 }
 
 export interface MemberResult {

@@ -35,7 +35,8 @@ export function describeValve({ position, closes_us, overdue }) {
     return { label: position === "opening" ? "Open overdue" : "Close overdue", tone: "critical" };
   }
   if (position === "open") {
-    return { label: `Open until ${formatTime(Number(closes_us))}`, tone: "active" };
+    const label = closes_us === null ? "Open" : `Open until ${formatTime(closes_us)}`;
+    return { label, tone: "active" };
   }
   return { label: POSITION_LABELS[position], tone: position === "unknown" ? "warning" : "neutral" };
 }

@@ -75,16 +75,22 @@ void ControllerTransport::handle_state_change() {
 }
 
 void ControllerTransport::record_revoked_pumps() {
-  const auto record_if_revoked = [this](NodeId pump_id) {
-    if (context_.revocations.is_revoked(pump_id)) store_.record_revoked_pump(pump_id);
+  bool has_added_pump = true;
+  const auto record_if_revoked = [&](NodeId pump_id) {
+    if (!context_.revocations.is_revoked(pump_id) || store_.is_pump_revoked(pump_id)) return;
+    store_.record_revoked_pump(pump_id);
+    has_added_pump |= store_.is_pump_revoked(pump_id);
   };
-  record_if_revoked(context_.pump_id);
-  // The loss of an assignment would move the controller back to one of these.
-  record_if_revoked(context_.identity.pump_id);
-  for (const NodeId pump_id : context_.identity.standbys) record_if_revoked(pump_id);
-  for (const NodeId pump_id : standbys_) record_if_revoked(pump_id);
-  for (const PumpInterval& interval : store_.get_pump_history())
-    record_if_revoked(interval.pump_id);
+  // A full list evicts its oldest pump, which the next pass adds again if it is still needed.
+  while (std::exchange(has_added_pump, false)) {
+    record_if_revoked(context_.pump_id);
+    // The loss of an assignment would move the controller back to one of these.
+    record_if_revoked(context_.identity.pump_id);
+    for (const NodeId pump_id : context_.identity.standbys) record_if_revoked(pump_id);
+    for (const NodeId pump_id : standbys_) record_if_revoked(pump_id);
+    for (const PumpInterval& interval : store_.get_pump_history())
+      record_if_revoked(interval.pump_id);
+  }
 }
 
 void ControllerTransport::apply_assignment() {

@@ -27,26 +27,12 @@ SecondarySession::SecondarySession(const TransportContext& context, const FlashM
 
 void SecondarySession::handle_segment(NodeId origin, ByteView segment) {
   const SegmentType type = get_segment_type(segment);
-  if (type == SegmentType::kInventoryRequest && origin != context_.pump_id) {
-    context_.network.require_route(origin);
-    if (context_.network.is_reachable(origin)) {
-      requester_id_ = origin;
-      schedule_exchange(origin);
-    }
-  }
+  const bool has_close = type == SegmentType::kDownValve;
+  if (has_close || type == SegmentType::kInventoryRequest)
+    handle_exchange_request(origin, has_close);
   if (!is_active() || origin != context_.pump_id || !is_former_pump(origin)) return;
   if (type == SegmentType::kReject) return session_.handle_reject(segment);
-  if (type == SegmentType::kHelloReply) {
-    // Only the whole inventory tells a former pump where its awaited messages have gone.
-    const auto offer = session_.handle_reply(segment);
-    if (!offer) return;
-    // The boot may end before the owner returns, which could then date none of its messages.
-    if (const auto time = session_.estimate_clock_origin(*offer);
-        time && is_on_standby() && outbox_.get_clock_origin() == PumpTime{}) {
-      outbox_.set_clock_origin(*time);
-    }
-    return ranges_.start_session({.id = offer->resume_point.id});
-  }
+  if (type == SegmentType::kHelloReply) return handle_reply(segment);
   const auto header = parse_down_header(segment);
   if (!header || header->has_message_id() || !session_.is_open()) return;
   const auto payload = open_down_segment(context_.crypto, session_.get_keys(), {}, segment);
@@ -57,9 +43,41 @@ void SecondarySession::handle_segment(NodeId origin, ByteView segment) {
   check_progress();
 }
 
+void SecondarySession::handle_exchange_request(NodeId pump_id, bool has_close) {
+  if (pump_id != context_.pump_id) {
+    context_.network.require_route(pump_id);
+    if (!context_.network.is_reachable(pump_id)) return;
+    requester_id_ = pump_id;
+    schedule_exchange(pump_id);
+  }
+  if (has_close) closer_id_ = pump_id;
+}
+
+void SecondarySession::handle_reply(ByteView segment) {
+  const auto offer = session_.handle_reply(segment);
+  if (!offer) return;
+  if (is_on_standby()) {
+    // The boot may end before the owner returns, which could then date none of its messages.
+    if (const auto time = session_.estimate_clock_origin(*offer);
+        time && outbox_.get_clock_origin() == PumpTime{}) {
+      outbox_.set_clock_origin(*time);
+    }
+    // The standby's lost disk may have held an undelivered close.
+    const auto generation = std::exchange(standby_disk_generation_, offer->disk_generation);
+    if (generation && generation != offer->disk_generation) valve_.abandon_opening();
+  }
+  // Only the whole inventory tells a former pump where its awaited messages have gone.
+  ranges_.start_session({.id = offer->resume_point.id});
+}
+
 void SecondarySession::handle_valve_segment(ByteView payload) {
   const auto request = parse_valve_request(payload);
-  if (request && is_on_standby()) valve_.handle_request(context_.pump_id, *request);
+  if (!request) return;
+  if (is_listed_standby(context_.pump_id)) {
+    valve_.handle_request(context_.pump_id, *request);
+  } else {
+    refused_serial_ = request->serial;
+  }
 }
 
 void SecondarySession::handle_valve_change() {
@@ -95,7 +113,7 @@ void SecondarySession::run_timers() {
   }
   follow_failover();
   if (is_active() && (now >= timeout_at_ || !is_former_pump(context_.pump_id)))
-    end_exchange(/*is_complete=*/false);
+    end_exchange(/*is_complete=*/session_.is_open() && ranges_.is_reconciled());
   visit_pumps([&](NodeId pump_id) {
     // Only its route shows that a former pump has restarted, possibly without its disk.
     if (is_former_pump(pump_id)) context_.network.require_route(pump_id);
@@ -108,7 +126,7 @@ void SecondarySession::run_timers() {
 
 void SecondarySession::follow_failover() {
   const Instant now = context_.clock.get_time();
-  if (is_on_standby() && (!is_failover_ || std::ranges::count(standbys_, context_.pump_id) == 0)) {
+  if (is_on_standby() && (!is_failover_ || !is_listed_standby(context_.pump_id))) {
     // The exchange continues as with a former pump, whose first page tells it so.
     outbox_.set_standby_id(kNoNode);
     if (session_.is_open()) ranges_.restart_inventory();
@@ -116,12 +134,27 @@ void SecondarySession::follow_failover() {
   }
   if (!is_failover_ || now < standby_retry_at_) return;
   if (!is_on_standby()) return start_standby_session(choose_standby(kNoNode));
+  follow_closer();
   if (now < timeout_at_) return;
   const bool is_silent =
       !session_.is_open() || !ranges_.is_idle() || !context_.network.is_reachable(context_.pump_id);
   if (is_silent) start_standby_session(choose_standby(context_.pump_id));
   // A new handshake with the same standby would only add to its load.
   if (now >= timeout_at_) restart_timeout(now);
+}
+
+void SecondarySession::follow_closer() {
+  const NodeId closer_id = std::exchange(closer_id_, kNoNode);
+  const NodeId previous_id = context_.pump_id;
+  const Instant now = context_.clock.get_time();
+  if (closer_id == previous_id || now < standby_switch_at_ || !is_listed_standby(closer_id) ||
+      !is_former_pump(closer_id)) {
+    return;
+  }
+  start_standby_session(closer_id);
+  schedule_exchange(previous_id);  // It has not failed.
+  // The request may be forged, so a standby that answers keeps half of the time.
+  standby_switch_at_ = timeout_at_ + (timeout_at_ - now);
 }
 
 NodeId SecondarySession::choose_standby(NodeId excluded_id) const {
@@ -164,6 +197,9 @@ void SecondarySession::send_next_segment() {
   } else if (valve_.is_status_due(context_.pump_id)) {
     session_.send_segment(SegmentType::kValveStatus, {},
                           encode_status_payload(valve_.take_status()), SegmentPriority::kExpedited);
+  } else if (const auto serial = std::exchange(refused_serial_, std::nullopt)) {
+    session_.send_segment(SegmentType::kValveStatus, {},
+                          encode_status_payload({.echo = *serial, .is_secondary = true}));
   } else if (ranges_.get_deadline() <= context_.clock.get_time()) {
     ranges_.send_next_segment();
   } else {
@@ -175,6 +211,8 @@ Instant SecondarySession::get_deadline() const {
   Instant deadline = kNever;
   if (is_failover_ && !is_on_standby() && choose_standby(kNoNode) != kNoNode)
     deadline = standby_retry_at_;
+  if (is_on_standby() && closer_id_ != kNoNode && is_failover_)
+    deadline = std::min(deadline, standby_retry_at_);
   if (is_active()) return std::min({deadline, timeout_at_, get_send_deadline()});
   visit_pumps([&](NodeId pump_id) { deadline = std::min(deadline, get_start_time(pump_id)); });
   return deadline;
@@ -204,7 +242,8 @@ Instant SecondarySession::get_send_deadline() const {
     return kNever;
   }
   if (!session_.is_open()) return session_.get_hello_deadline();
-  if (valve_.is_status_due(context_.pump_id)) return Instant{};
+  if (valve_.is_status_due(context_.pump_id) || refused_serial_) return Instant{};
+  if (!is_on_standby() && ranges_.is_reconciled()) return kNever;  // It waits for closes.
   if (!is_on_standby() || !ranges_.is_idle()) return ranges_.get_deadline();
   return std::min(ranges_.get_deadline(), session_.get_last_send_time() + kKeepaliveInterval);
 }
@@ -225,7 +264,8 @@ void SecondarySession::start_exchange(NodeId pump_id) {
 }
 
 void SecondarySession::check_progress() {
-  if (ranges_.is_reconciled() && !is_on_standby()) return end_exchange(/*is_complete=*/true);
+  if (ranges_.is_reconciled() && !is_on_standby() && context_.pump_id != closer_id_)
+    return end_exchange(/*is_complete=*/true);
   if (std::exchange(answer_count_, ranges_.get_answer_count()) != ranges_.get_answer_count())
     restart_timeout(ranges_.get_window().get_send_time());
 }
@@ -240,6 +280,9 @@ void SecondarySession::end_exchange(bool is_complete) {
     if (exchange.failure_count < UINT8_MAX) ++exchange.failure_count;
   }
   if (context_.pump_id == requester_id_) requester_id_ = kNoNode;
+  if (context_.pump_id == closer_id_) closer_id_ = kNoNode;
+  refused_serial_.reset();
+  standby_disk_generation_.reset();
   session_.reset_session();
   outbox_.set_standby_id(kNoNode);
   context_.pump_id = kNoNode;

@@ -13,7 +13,10 @@ namespace fieldmesh {
 /// nothing else. Nothing is stored, so each boot of the controller repeats them all.
 ///
 /// During a failover, the exchange is with a standby and does not end. It then also carries the
-/// queued messages, keepalives and valve closes.
+/// queued messages and keepalives.
+///
+/// Any exchange with a standby carries its valve closes. A standby that holds a close after the
+/// controller has left it gets a new exchange by repeating that close.
 class SecondarySession final : private ControlSource {
  public:
   SecondarySession(const TransportContext& context, const FlashMessageStore& store, Outbox& outbox,
@@ -57,16 +60,24 @@ class SecondarySession final : private ControlSource {
   bool is_on_standby() const { return outbox_.get_standby_id() != kNoNode; }
   bool is_active() const { return context_.pump_id != kNoNode; }
   bool is_former_pump(NodeId pump_id) const;
+  bool is_listed_standby(NodeId pump_id) const {
+    return std::ranges::count(standbys_, pump_id) > 0;
+  }
   /// Calls `visitor` with each holder, and with the pump that has asked for an inventory.
   void visit_pumps(auto visitor) const {
     outbox_.get_ledger().visit_holders(visitor);
     if (requester_id_ != kNoNode) visitor(requester_id_);
   }
+  /// Takes an unauthenticated request for an exchange, which `has_close` prolongs.
+  void handle_exchange_request(NodeId pump_id, bool has_close);
+  void handle_reply(ByteView segment);
   void handle_valve_segment(ByteView payload);
   /// Returns the reachable standby with the cheapest route, other than `excluded_id`, or kNoNode.
   NodeId choose_standby(NodeId excluded_id) const;
   /// Starts, changes or ends the session with a standby.
   void follow_failover();
+  /// Continues the failover at `closer_id_`, if that is the other standby.
+  void follow_closer();
   void start_standby_session(NodeId pump_id);
   void send_next_segment();
   Instant get_start_time(NodeId pump_id) const;
@@ -92,8 +103,16 @@ class SecondarySession final : private ControlSource {
   Instant timeout_at_{};
   /// The earliest time for the next attempt to start a session with a standby.
   Instant standby_retry_at_{};
+  /// The earliest time at which a close makes a failover change its standby.
+  Instant standby_switch_at_{};
+  /// ValveRequest::serial of an unanswered request of a pump that is no standby.
+  std::optional<std::uint64_t> refused_serial_;
+  /// That of the current standby's last session.
+  std::optional<DiskGeneration> standby_disk_generation_;
   std::uint32_t answer_count_ = 0;
   NodeId requester_id_ = kNoNode;
+  /// A pump that holds a close. Its exchange lasts until the timeout.
+  NodeId closer_id_ = kNoNode;
   bool is_state_confirmed_ = false;
   bool is_failover_ = false;
 };

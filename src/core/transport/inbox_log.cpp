@@ -356,7 +356,7 @@ bool InboxLog::repeat_ledger_record(LedgerKind kind) {
 }
 
 void InboxLog::record_revoked_pump(NodeId pump_id) {
-  if (is_pump_revoked(pump_id)) return;
+  if (is_pump_revoked(pump_id) || !refresh_checkpoint()) return;
   revoked_pump_ids_.push_back_evicting(pump_id);
   if (!save_revoked_pumps()) revoked_pump_ids_.erase(revoked_pump_ids_.end() - 1);
   evict_oldest_pages();

@@ -31,7 +31,7 @@ enum class SegmentType : std::uint8_t {
   kHelloReply = 0x18,
   kDownControl = 0x19,
   kDownApplication = 0x1A,
-  kDownValve = 0x1B,  // A ValveRequest.
+  kDownValve = 0x1B,  // A ValveRequest. Only this byte: a standby has a close, but no keys.
   kReject = 0x1C,
   // Between two pumps.
   kPumpIntroduction = 0x1D,

@@ -84,6 +84,7 @@ ValveStatus Valve::take_status() {
                      .time = now,
                      .barrier = movements_[movements_[0].pump_id == requester_id_ ? 1 : 0].moved_at,
                      .has_delivered_reports = log_.has_delivered_reports(),
+                     .is_secondary = requester_id_ != context_.pump_id,
                      .opening = opening_,
                      .results = results_};
   if (close_at_ && status.opening) status.opening->remaining = std::max(*close_at_ - now, 1us);

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint8_t kHasDeliveredReports = 0x01;
 constexpr std::uint8_t kHasOpening = 0x02;
+constexpr std::uint8_t kIsSecondary = 0x04;
 
 std::chrono::milliseconds round_up(Duration duration) {
   return std::chrono::ceil<std::chrono::milliseconds>(duration);
@@ -52,9 +53,9 @@ Payload encode_status_payload(const ValveStatus& status) {
       .write_bytes(encode_valve_version(status.version))
       .write_bytes(encode_instant(status.time))
       .write_bytes(encode_instant(Instant{round_up(status.barrier.time_since_epoch())}))
-      .write_u8(
-          static_cast<std::uint8_t>((status.has_delivered_reports ? kHasDeliveredReports : 0) |
-                                    (status.opening ? kHasOpening : 0)));
+      .write_u8(static_cast<std::uint8_t>(
+          (status.has_delivered_reports ? kHasDeliveredReports : 0) |
+          (status.opening ? kHasOpening : 0) | (status.is_secondary ? kIsSecondary : 0)));
   if (const auto& opening = status.opening) {
     writer.write_bytes(encode_message_id(opening->command_id))
         .write_u32(static_cast<std::uint32_t>(round_up(opening->remaining).count()))
@@ -73,8 +74,9 @@ std::optional<ValveStatus> parse_status_payload(ByteView bytes) {
   ValveStatus status{reader.read_u64(), read_valve_version(reader), read_instant(reader),
                      read_instant(reader)};
   const std::uint8_t flags = reader.read_u8();
-  if (flags > (kHasDeliveredReports | kHasOpening)) return std::nullopt;
+  if (flags > (kHasDeliveredReports | kHasOpening | kIsSecondary)) return std::nullopt;
   status.has_delivered_reports = (flags & kHasDeliveredReports) != 0;
+  status.is_secondary = (flags & kIsSecondary) != 0;
   if (flags & kHasOpening) {
     status.opening = {read_message_id(reader), std::chrono::milliseconds{reader.read_u32()},
                       ValveOutcome{reader.read_u8()}};

@@ -68,6 +68,7 @@ struct ValveOpening {
 struct ValveStatus {
   /// ValveRequest::serial of the last request.
   std::uint64_t echo = 0;
+  /// Zero if the receiver is neither the owner nor a standby. Only `echo` has a value then.
   ValveVersion version;
   /// The controller's clock, which starts at zero in each boot.
   Instant time{};
@@ -76,6 +77,8 @@ struct ValveStatus {
   Instant barrier{};
   /// A pump has acknowledged each ValveReport that the controller's disk holds.
   bool has_delivered_reports = false;
+  /// The receiver is not the controller's owner.
+  bool is_secondary = false;
   std::optional<ValveOpening> opening;
   ValveResults results;
 

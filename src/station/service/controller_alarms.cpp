@@ -23,6 +23,13 @@ std::vector<NodeId> find_unrevoked_ids(const ControllerTable& table, Predicate i
   return ids;
 }
 
+bool is_unconfirmed_close(const ValveCommandStatus& status, WallTime now) {
+  if (status.command.action != ValveAction::kClose) return false;
+  if (is_outcome_pending(status.outcome)) return true;
+  return (status.outcome == ValveOutcome::kUnknown || status.outcome == ValveOutcome::kRefused) &&
+         now - status.updated_at < kIncidentAlarmDuration;
+}
+
 }  // namespace
 
 std::vector<NodeId> query_interrupted_ids(const Database& database, WallTime now) {
@@ -86,6 +93,32 @@ std::vector<NodeId> query_overdue_ids(const PumpStore& store, const ControllerTa
       ids.push_back(id);
   }
   return ids;
+}
+
+std::vector<NodeId> query_unconfirmed_close_ids(const PumpStore& store,
+                                                const ControllerTable& table, WallTime now) {
+  std::vector<NodeId> ids;
+  for (const auto* entries : {&table.entries, &table.former_entries}) {
+    for (const auto& [id, entry] : *entries) {
+      if (!entry.has_standby_role || entry.state == ControllerState::kRevoked) continue;
+      const std::vector<Command> commands = store.list_valve_commands(id, 1);
+      if (commands.empty()) continue;
+      const ValveCommandStatus status = make_valve_status(commands.front());
+      // query_overdue_ids() covers the wait for a controller that still reports here.
+      if (entry.is_on_standby && is_outcome_pending(status.outcome)) continue;
+      if (is_unconfirmed_close(status, now)) ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+std::optional<std::string> check_unconfirmed_closes(const std::vector<NodeId>& ids,
+                                                    const SiteIndex& sites) {
+  if (ids.empty()) return std::nullopt;
+  return fmt::format(
+      "{} valve(s) have not confirmed a close that this pump accepted as their standby ({}); "
+      "close them at their own pump, or check them",
+      ids.size(), format_device_list(ids, sites));
 }
 
 std::optional<std::string> check_overdue_valves(const std::vector<NodeId>& ids,

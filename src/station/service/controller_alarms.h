@@ -12,7 +12,13 @@ std::vector<NodeId> query_unlisted_ids(const Database& database, const SiteIndex
 /// Returns the unrevoked controllers whose ValveState is overdue.
 std::vector<NodeId> query_overdue_ids(const PumpStore& store, const ControllerTable& table,
                                       WallTime now);
+/// Returns the controllers whose last close at this standby has ended without a confirmation in the
+/// last day, or is still queued although they have left.
+std::vector<NodeId> query_unconfirmed_close_ids(const PumpStore& store,
+                                                const ControllerTable& table, WallTime now);
 
+std::optional<std::string> check_unconfirmed_closes(const std::vector<NodeId>& ids,
+                                                    const SiteIndex& sites);
 std::optional<std::string> check_overdue_valves(const std::vector<NodeId>& ids,
                                                 const SiteIndex& sites);
 std::optional<std::string> check_interruptions(const std::vector<NodeId>& ids,

@@ -83,7 +83,9 @@ ControllerTable load_controller_table(PumpClient& pump, const SqlitePumpStore& s
     const bool is_foreign =
         reported_pump_id != kNoNode && record.is_secondary &&
         resolve_pump(table.assignments, row.id, reported_pump_id) != table.pump_id;
-    entry.is_on_standby = is_foreign && record.is_on_standby(get_system_time());
+    entry.is_on_standby = is_foreign && record.is_on_standby(get_system_time()) &&
+                          !table.revoked_ids.contains(table.pump_id);
+    entry.has_standby_role = record.has_standby_role;
     const bool is_former = (site ? has_left : is_foreign) && !entry.is_on_standby;
     if (entry.is_on_standby) table.former_entries.erase(row.id);
     (is_former ? table.former_entries : table.entries)[row.id] = entry;

@@ -27,6 +27,8 @@ struct ControllerEntry {
   bool is_stored_spare = false;
   /// Another pump's controller, which reports to this one as its standby.
   bool is_on_standby = false;
+  /// As in ControllerRecord.
+  bool has_standby_role = false;
 };
 
 struct ControllerTable {

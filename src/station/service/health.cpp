@@ -47,8 +47,10 @@ void query_node(StationContext& station, Health& health) {
   health.controllers = load_controller_table(pump, directory.open_store(), *health.sites.index);
   if (health.recovery) health.recovery->add_unreported_controllers(*health.controllers);
   try_store_access([&] {
-    health.overdue_ids =
-        query_overdue_ids(directory.open_store(), *health.controllers, health.time);
+    const SqlitePumpStore store = directory.open_store();
+    health.overdue_ids = query_overdue_ids(store, *health.controllers, health.time);
+    health.unconfirmed_close_ids =
+        query_unconfirmed_close_ids(store, *health.controllers, health.time);
   });
   // An older fieldmeshd has no such result.
   if (const auto summaries =
@@ -224,6 +226,10 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
       {"valve_overdue", "critical",
        check_overdue_valves(health.overdue_ids.value_or(std::vector<NodeId>{}), sites),
        health.overdue_ids.has_value()},
+      {"close_unconfirmed", "critical",
+       check_unconfirmed_closes(health.unconfirmed_close_ids.value_or(std::vector<NodeId>{}),
+                                sites),
+       health.unconfirmed_close_ids.has_value()},
       {"program_failed", "critical", health.programs.failure},
       {"program_incomplete", "warning", health.programs.incomplete_run},
       {"clock_wrong", "warning", check_clocks(health), has_database},

@@ -20,6 +20,7 @@ struct Health {
   std::vector<NodeId> unlisted_ids;
   /// Empty if the valves' states are unknown.
   std::optional<std::vector<NodeId>> overdue_ids;
+  std::optional<std::vector<NodeId>> unconfirmed_close_ids;
   std::optional<std::vector<NodeId>> unreachable_pump_ids;
   ReadingLosses losses;
   std::optional<Recovery> recovery;

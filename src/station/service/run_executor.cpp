@@ -1,5 +1,7 @@
 #include "station/service/run_executor.h"
 
+#include "client/protocol_json.h"
+
 namespace fieldmesh::station {
 namespace {
 
@@ -61,6 +63,7 @@ void RunExecutor::advance_valve(std::size_t batch_index, RunValve& valve) {
                  {"duration_s", open->duration.count()},
                  {"expiry_s", open->expiry.count()},
                  {"if_version", version_token_},
+                 {"no_other_pump_since_us", client::to_microseconds(run_.history_begin)},
                  {"request_id", request_id}};
     if (run_.max_open_count) request["max_open"] = *run_.max_open_count;
     send_command(std::move(request));

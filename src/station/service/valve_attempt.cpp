@@ -94,7 +94,7 @@ ValveAssessment assess_valve(const ProgramRun& run, std::size_t batch_index,
   } else if (is_overridden) {
     return {.result = WateringResult::kOverridden, .attempt_count = assessment.attempt_count};
   } else if (has_failsafe && assessment.is_retryable) {
-    // A close at another pump is reported as the fail-safe, so no open of this run may follow one.
+    // The fail-safe may stand for a lost close, so no open of this run may follow it.
     assessment.is_retryable = false;
     assessment.result = WateringResult::kInterrupted;
   } else if (has_interruption && assessment.result == WateringResult::kMissed) {
