@@ -23,3 +23,16 @@ From `70daacf` on, all four machines lost power.
 
 **Question.** SIGKILL keeps unsynced writes, and the simulator's power loss uses neither files nor SQLite. Do a standby's copies, the owner's catch-up and the range
 reconciliation keep every promise when a whole machine loses its unsynced writes during a rotation? The run is `scenarios/host_power_loss_4000.toml`, on four machines of 8 cores and a fifth for the medium.
+
+| Run | Power mode | The medium's lag | Result |
+| --- | --- | --- | --- |
+| 1 | Low | 20 to 890 ms, from the cold start on | Inconclusive. 88 of 31,961 readings arrived, and hardly any before the first cut. |
+| 2 | Always on | 20 to 70 ms | All 31,822 readings and 959 commands were stored once, in order, and acknowledged. 3,581 readings went through a standby. |
+
+Both ran `e30cac23`. Each had five cuts within a second of an order: one machine was off for 166 s and lost power again 13 s after it had returned, and the three others were off for about 20 s each.
+
+In low power, the medium's one core cannot compute the strobes of 4,000 nodes in real time. Each transmission then waits for the lag, which leaves the relays beside a pump a few frames a second, and the retries keep the
+medium behind. The simulator delivers everything on the same field. So the storage is tested at this size, and sampled listening is not.
+
+Run 2 reported `acknowledged_stored` for 4 messages, which its clients read 2.5 to 5.2 s after the acknowledgement. All were within 10 s of a machine's restart, while `cluster host` was still starting its 1,000 processes
+and ran no client. It now runs its event loop between the starts.

@@ -3,6 +3,7 @@
 116 scripts, which are kept outside this repository, each reproduce one earlier bug on real processes. Each also has a
 control run without its trigger. After the redesign of readings and valves, 102 passed unchanged. The other 14 could no
 longer build their situation. Each passes, with its control, after a change to its set-up alone; no check was changed.
+[The patch](reproductions-after-the-redesign.patch) has those changes. It also raises the pump limit in a fifteenth script, `withdraw_exceeds_pump_limit`, from 32 to 128.
 
 ## Every start of a pump waits for witnesses
 

@@ -32,6 +32,7 @@ def test_promises_hold_on_real_processes_and_fail_under_mutation(bin_directory, 
 SEND = dict(t=1, event="send", node=2, destination=1, message=0, digest="aa", kind="reading")
 SEND["message_id"] = "5f0c2a9be1d04477-0"
 DELIVER = dict(t=2, event="deliver", node=1, source=2, message=0, digest="aa")
+STANDBY_DELIVER = DELIVER | dict(node=4, standby=True)
 ACK = dict(t=3, event="ack", node=2, destination=1, message=0)
 ADOPTION = dict(t=12, event="epoch", node=2, epoch=1, key_id="01")
 RESTART = dict(t=6, event="fault", action="restart", nodes=[1], disk="empty")
@@ -94,6 +95,8 @@ def create_late_thief_read(disk_loss_s):
         ([DELIVER], [DELIVER | {"t": 9}], {"acknowledged_stored"}),
         ([DELIVER], [DELIVER | {"digest": "bb"}], {"integrity"}),
         ([], [DELIVER], {"once_in_order"}),
+        ([DELIVER], [STANDBY_DELIVER, DELIVER | {"t": 90}], set()),
+        ([DELIVER], [STANDBY_DELIVER | {"t": 9}, DELIVER | {"t": 90}], {"acknowledged_stored"}),
         ([DELIVER], [UNORDERED], {"once_in_order"}),
         ([DELIVER], [UNORDERED, DISK_LOSS], {"once_in_order"}),
         ([DELIVER], [UNORDERED, DISK_LOSS, DISK_LOSS | dict(t=1.5, disk="keep")], set()),

@@ -10,6 +10,9 @@ using harness::Action;
 using harness::DiskMode;
 
 constexpr Duration kReplyTimeout = 5s;
+/// Starting 1,000 processes takes seconds, in which the first ones already deliver messages. The
+/// event loop runs for this long after each start, so that their clients record those on time.
+constexpr Duration kStartInterval = 1ms;
 
 }  // namespace
 
@@ -59,7 +62,10 @@ NodeGroup::NodeGroup(const harness::ScenarioRun& run, EventLoop& loop, Settings 
 }
 
 Result<> NodeGroup::start_nodes(std::span<const NodeIndex> nodes) {
-  for (const NodeIndex node : select_members(nodes)) FIELDMESH_TRY(start_node(node));
+  for (const NodeIndex node : select_members(nodes)) {
+    FIELDMESH_TRY(start_node(node));
+    FIELDMESH_TRY(loop_.run_for(kStartInterval));
+  }
   return {};
 }
 

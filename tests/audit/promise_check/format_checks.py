@@ -12,10 +12,12 @@ DISTRIBUTION = dict.fromkeys(("p50", "p99", "max"), NUMBER)
 MESSAGE = {"node": int, "destination": int, "message": int}
 KIND = re.compile("reading|command")
 HEX = re.compile("[0-9a-f]+")
+DELIVERY = {"node": int, "source": int, "message": int, "digest": HEX}
 EVENT_SCHEMAS: dict[str, dict[str, Any]] = {
     "send": {**MESSAGE, "digest": HEX, "kind": KIND},
     "refuse": {**MESSAGE, "kind": KIND, "reason": str},
-    "deliver": {"node": int, "source": int, "message": int, "digest": HEX},
+    "deliver": DELIVERY,
+    "standby_copy": DELIVERY,
     "ack": MESSAGE,
     "fail": MESSAGE,
     "submit": {"node": int, "revoked": [int]},
@@ -115,8 +117,9 @@ def check_report(history: History, report: Event) -> Iterator[Violation]:
         counts = report[kind + "s"]
         # The report omits the messages of nodes that have no path to their pump.
         omitted_count = len(sent) - counts["sent"]
-        for name, event_type in (("delivered", "deliver"), ("acked", "ack")):
-            events = [event for event in history.by_type[event_type] if event["message"] in sent]
+        deliveries = history.by_type["deliver"] + history.by_type["standby_copy"]
+        for name, all_events in (("delivered", deliveries), ("acked", history.by_type["ack"])):
+            events = [event for event in all_events if event["message"] in sent]
             count = len({event["message"] for event in events})
             honest = {e["message"] for e in events if e["node"] not in history.final.stolen}
             if not len(honest) - omitted_count <= counts[name] <= count:

@@ -84,6 +84,8 @@ class History:
         for event in self.events:
             if event["event"].endswith("_unordered"):
                 event.update(event=event["event"].removesuffix("_unordered"), unordered=True)
+            if event.get("standby"):  # The form of a scenario's history.
+                event["event"] = "standby_copy"
             self.by_type[event["event"]].append(event)
         self.end_s: float = self.events[-1]["t"]
         self.sends = {event["message"]: event for event in self.by_type["send"]}

@@ -194,8 +194,10 @@ class SafetyChecker:
                 read_times[delivery["message"], node] = delivery["t"]
         # A standby's copy justifies only its own acknowledgement, and is no delivery to the owner.
         for copy in history.by_type["standby_copy"]:
-            key = copy["message"], copy["node"]
-            read_times[key] = min(copy["t"], read_times.get(key, copy["t"]))
+            # The acknowledgements of a scenario's history name no receiver.
+            for node in (copy["node"], None) if copy.get("standby") else (copy["node"],):
+                key = copy["message"], node
+                read_times[key] = min(copy["t"], read_times.get(key, copy["t"]))
         for event in history.by_type["ack"] + history.by_type["fail"] + history.by_type["unknown"]:
             send = history.sends.get(event["message"])
             if send is None:
