@@ -7,7 +7,7 @@ from pathlib import Path
 # From the bottom up. Each name is a directory of the core, or a file at its top without the suffix.
 # The other files at the top wire the layers together, and may include any of them.
 LAYERS = [
-    "base", "limits", "message", "link_report", "firmware_report",
+    "base", "limits", "message", "link_report", "firmware_report", "firmware_counts",
     "observer", "network", "wire", "platform", "mac",
     "identity", "storage", "mesh_settings", "environment", "link", "epoch", "update", "routing",
     "transport", "valve", "controller",

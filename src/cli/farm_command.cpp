@@ -35,6 +35,16 @@ std::string describe_status_entry(const client::Json& device, client::Timestamp 
          (remaining > 0s ? ": closes within " + format_age(remaining) : ": due to be closed");
 }
 
+std::string describe_firmware_counts(const client::Json& firmware) {
+  std::string text = fmt::format("serial {}", firmware.at("serial").dump());
+  for (const auto& [state, count] : firmware.at("counts").items())
+    text += fmt::format(", {} {}", count.dump(), state);
+  if (const std::vector<NodeId> ids = firmware.value("unknown_pumps", std::vector<NodeId>{});
+      !ids.empty())
+    text += fmt::format("; unknown at pump(s) {}", fmt::join(ids, ", "));
+  return text;
+}
+
 std::string describe_pump_status(const client::Json& pump, const client::Json& own_revision,
                                  client::Timestamp now) {
   if (pump.at("controller_count").is_null()) return "\n  Status unknown";
@@ -48,6 +58,8 @@ std::string describe_pump_status(const client::Json& pump, const client::Json& o
       alarms.is_null() ? "unknown, because no station runs there"
       : alarms.empty() ? "none"
                        : fmt::to_string(fmt::join(alarms.get<std::vector<std::string>>(), ", ")));
+  if (!pump.at("firmware").is_null())
+    text += "\n  Firmware: " + describe_firmware_counts(pump.at("firmware"));
   for (const auto& [name, title] : {std::pair("silent_controllers", "Silent controllers"),
                                     std::pair("open_valves", "Open valves"),
                                     std::pair("unknown_valves", "Valves in an unknown position"),
@@ -82,6 +94,8 @@ std::string describe_farm(const client::Json& farm) {
     paragraphs.push_back(fmt::format("Pump {}: {}{}", name_farm_device(pump), state,
                                      describe_pump_status(pump, own_revision, now)));
   }
+  if (!farm.at("firmware").is_null())
+    paragraphs.push_back("Firmware of the farm: " + describe_firmware_counts(farm.at("firmware")));
   return fmt::to_string(fmt::join(paragraphs, "\n"));
 }
 

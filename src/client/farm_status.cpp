@@ -3,6 +3,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "client/firmware_progress.h"
 #include "client/revocations.h"
 #include "host/assignment_map.h"
 #include "host/text.h"
@@ -54,6 +55,7 @@ Result<> add_pump_status(const RequestSender& send_request, const PumpSummaries&
     }
     for (const char* name : {"site_list_revision", "alarms", "controller_count"})
       result.at(name) = page.at(name);
+    result.at("firmware") = page.value("firmware", Json());
     for (const auto& [name, value_name] : kStatusLists) {
       if (result.at(name).is_null()) result.at(name) = Json::array();
       for (const Json& entry : page.at(name)) {
@@ -77,7 +79,8 @@ Json encode_pump_contact(const PumpSummaries& summaries, const SiteLookup& looku
   result["heard_us"] =
       encode_optional_time(pump != nullptr ? summaries.to_timestamp(pump->heard_at) : std::nullopt);
   result["has_current_key"] = pump != nullptr && pump->has_summary ? Json(pump->has_state) : Json();
-  for (const char* name : {"status_us", "site_list_revision", "alarms", "controller_count"})
+  for (const char* name :
+       {"status_us", "site_list_revision", "alarms", "controller_count", "firmware"})
     result[name] = nullptr;
   for (const auto& [name, value_name] : kStatusLists) result[name] = nullptr;
   return result;
@@ -106,6 +109,7 @@ Result<Json> query_farm_status(const RequestSender& send_request, const std::vec
   return Json{{"time_us", to_microseconds(summaries.time)},
               {"pump", summaries.pumps.front().id},
               {"epoch", summaries.epoch},
+              {"firmware", sum_firmware_counts(entries)},
               {"pumps", std::move(entries)}};
 }
 

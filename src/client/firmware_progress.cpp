@@ -6,11 +6,6 @@ namespace {
 /// Keeps the reply within one line of the protocol.
 constexpr std::size_t kMaxListedStragglerCount = 1000;
 
-std::string_view classify_report(std::uint32_t serial, const FirmwareReport& report) {
-  if (report.serial == serial) return get_image_state_name(report.state);
-  return report.serial < serial ? "unreported" : "newer";
-}
-
 }  // namespace
 
 Json encode_firmware_report(const FirmwareReport& report) {
@@ -20,11 +15,42 @@ Json encode_firmware_report(const FirmwareReport& report) {
           {"stored_percent", report.stored_percent}};
 }
 
+Json encode_firmware_counts(const FirmwareCounts& firmware) {
+  if (firmware.serial == 0) return nullptr;
+  Json counts = Json::object();
+  for (std::size_t index = 0; index < firmware.counts.size(); ++index) {
+    if (const std::uint32_t count = firmware.counts.at(index); count > 0)
+      counts[std::string(get_progress_step_name(index))] = count;
+  }
+  return {{"serial", firmware.serial}, {"counts", std::move(counts)}};
+}
+
+Json sum_firmware_counts(const Json& pumps) {
+  std::uint32_t serial = 0;
+  for (const Json& pump : pumps) {
+    if (const Json& firmware = pump.at("firmware"); !firmware.is_null())
+      serial = std::max(serial, firmware.at("serial").get<std::uint32_t>());
+  }
+  if (serial == 0) return nullptr;
+  std::map<std::string, std::uint64_t> counts;
+  Json unknown_pump_ids = Json::array();
+  for (const Json& pump : pumps) {
+    const Json& firmware = pump.at("firmware");
+    if (firmware.is_null() || firmware.at("serial") != serial) {
+      unknown_pump_ids.push_back(pump.at("id"));
+      continue;
+    }
+    for (const auto& [name, count] : firmware.at("counts").items())
+      counts[name] += count.get<std::uint64_t>();
+  }
+  return {{"serial", serial}, {"counts", counts}, {"unknown_pumps", std::move(unknown_pump_ids)}};
+}
+
 Json summarize_firmware_progress(std::uint32_t serial,
                                  const std::map<NodeId, FirmwareReport>& reports) {
   std::map<std::string_view, std::vector<NodeId>> ids_by_state;
   for (const auto& [id, report] : reports)
-    ids_by_state[classify_report(serial, report)].push_back(id);
+    ids_by_state[get_progress_step_name(classify_firmware_report(serial, report))].push_back(id);
   Json counts = Json::object();
   for (const auto& [state, ids] : ids_by_state) counts[state] = ids.size();
 

@@ -1,5 +1,6 @@
 #include "daemon/summary_methods.h"
 
+#include "client/firmware_progress.h"
 namespace fieldmesh::daemon {
 namespace {
 
@@ -145,6 +146,7 @@ Json read_pump_status(const SummarizedPump& pump, Request& request) {
               {"site_list_revision", revision ? Json(encode_hex(*revision)) : Json()},
               {"alarms", alarms ? Json(*alarms) : Json()},
               {"controller_count", status.controller_count},
+              {"firmware", client::encode_firmware_counts(status.firmware)},
               {"next", end_id > NodeId{kMaxNodeId} ? Json() : Json(end_id)}};
   for (const auto& [name, table] : lists) {
     const bool has_times = table == &status.silent_controllers || table == &status.open_valves;

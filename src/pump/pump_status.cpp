@@ -30,6 +30,9 @@ ByteVector encode_pump_status(const PumpStatus& status) {
   append_varint(bytes, status.controller_count);
   for (const auto table : kStatusTables)
     append_field(bytes, encode_table_changes({}, status.*table));
+  if (status.firmware.serial == 0) return bytes;
+  append_varint(bytes, status.firmware.serial);
+  for (const std::uint32_t count : status.firmware.counts) append_varint(bytes, count);
   return bytes;
 }
 
@@ -51,6 +54,10 @@ std::optional<PumpStatus> parse_pump_status(ByteView bytes) {
     auto entries = apply_table_changes({}, read_field(reader));
     if (!entries) return std::nullopt;
     status.*table = *std::move(entries);
+  }
+  if (reader.get_remaining_size() > 0) status.firmware.serial = read_varint(reader);
+  if (status.firmware.serial != 0) {
+    for (std::uint32_t& count : status.firmware.counts) count = read_varint(reader);
   }
   if (!reader.is_complete()) return std::nullopt;
   return status;

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "core/firmware_counts.h"
 #include "pump/confirmation_table.h"
 
 namespace fieldmesh {
@@ -32,6 +33,7 @@ struct PumpStatus {
   ConfirmationTable unknown_valves;
   /// Each value is a percentage.
   ConfirmationTable low_batteries;
+  FirmwareCounts firmware;
 
   bool operator==(const PumpStatus&) const = default;
 };

@@ -26,12 +26,14 @@ ConfirmationTable build_confirmation_table(const PumpTransport& transport) {
 }
 
 PumpStatus build_pump_status(const PumpTransport& transport, const SessionMap& sessions,
-                             WallTime now) {
-  PumpStatus status;
+                             WallTime now, std::uint32_t image_serial) {
+  PumpStatus status{.firmware = {image_serial}};
   for (const ControllerStatus& controller : transport.list_controllers()) {
     if (controller.is_revoked || controller.is_moved_away) continue;
     const NodeId id = controller.id;
     ++status.controller_count;
+    if (image_serial != 0)
+      ++status.firmware.counts.at(classify_firmware_report(image_serial, controller.firmware));
     if (now - controller.last_seen_at > kStatusSilenceTime)
       status.silent_controllers.push_back(
           TableEntry::make_unconfirmed(id, controller.last_seen_at));
@@ -69,7 +71,8 @@ SummarySource make_summary_source(PumpTransport& transport, const PumpContext& c
               },
           .build_status =
               [&transport, &context, &sessions] {
-                return build_pump_status(transport, sessions, context.wall_clock.get_wall_time());
+                return build_pump_status(transport, sessions, context.wall_clock.get_wall_time(),
+                                         context.network.get_firmware_report().serial);
               }};
 }
 

@@ -95,6 +95,24 @@ def test_any_pump_shows_the_valves_alarms_and_sites_of_another(farm, bin_directo
         assert page_width <= PHONE_WIDTH
 
 
+def test_any_pump_shows_the_firmware_progress_of_the_farm(farm, bin_directory, browser):
+    def get_farm_firmware():
+        return json.loads(query_farm(farm, 1, "status --json"))["firmware"]
+
+    assert get_farm_firmware() is None
+    (Path(farm.directory) / "code.bin").write_bytes(b"code")
+    farm.run_command("firmware sign code.bin --board box --version 2.0 --serial 7 -o image")
+    farm.run_command("cluster stop 32")
+    farm.run_command("firmware stage image -s mesh/nodes/11")
+    counts = {"not_applicable": 4, "unreported": 1}
+    wait_until(lambda: get_farm_firmware() == {"serial": 7, "counts": counts, "unknown_pumps": []})
+    assert "Firmware: serial 7, 1 not_applicable, 1 unreported" in query_farm(farm, 1, "status")
+    with serve_station(farm, bin_directory, 1) as url:
+        browser.driver.get(f"{url}/farm.html")
+        browser.wait_for_text("#farm-firmware", "4 not applicable · 1 unreported")
+        browser.wait_for_text('#pumps [data-key="3"]', "1 not applicable · 1 unreported")
+
+
 def test_site_out_of_service_gives_the_distinct_answer_but_never_yes(farm):
     farm.run_command("cluster stop 32")
     farm.revoke_device(12)

@@ -51,6 +51,7 @@ Seeds generate_summary_seeds() {
   PumpStatus status;
   status.host.alarms.emplace().emplace_back("disk_low");
   status.open_valves = make_seed_table();
+  status.firmware = {.serial = 7, .counts = {0, 0, 300}};
   seeds.add_bytes(encode_pump_status(status));
   seeds.add_bytes(encode_introduction({.certificate = {.id = NodeId{1}, .role = Role::kPump}}));
   seeds.add_bytes(start_confirmation_batch({}));

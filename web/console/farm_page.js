@@ -63,12 +63,24 @@ function describeKnowledge(pump, { pump: ownId, pumps, time_us }) {
   ].filter(Boolean).join(" · ");
 }
 
+/** @param {import("./types").FirmwareCounts | null} firmware */
+function describeFirmware(firmware) {
+  if (!firmware) return "";
+  const { serial, counts, unknown_pumps = [] } = firmware;
+  return [
+    `Firmware serial ${serial}`,
+    ...Object.entries(counts)
+      .map(([state, count]) => `${formatNumber(count)} ${state.replace("_", " ")}`),
+    ...unknown_pumps.map((id) => `unknown at pump ${id}`),
+  ].join(" · ");
+}
+
 /**
  * @param {Element[]} fields
  * @param {FarmPump} pump
  * @param {FarmStatus} farm
  */
-function renderPump([name, badge, knowledge, alarms, ...lists], pump, farm) {
+function renderPump([name, badge, knowledge, alarms, firmware, ...lists], pump, farm) {
   const [label, tone] = STATES[pump.state];
   setText(name, `Pump ${pump.id}${pump.site && ` · ${pump.site}`}`);
   if (pump.id === farm.pump) setText(badge, "This pump", "active");
@@ -78,6 +90,7 @@ function renderPump([name, badge, knowledge, alarms, ...lists], pump, farm) {
   if (!pump.alarms) setText(alarms, "Alarms unknown", "neutral");
   else if (pump.alarms.length === 0) setText(alarms, "No alarm", "neutral");
   else setText(alarms, `Alarms: ${pump.alarms.join(", ")}`, "warning");
+  setText(firmware, describeFirmware(pump.firmware));
   LISTS.forEach(([key, title], index) => {
     const devices = pump[key];
     const lines = (devices || []).slice(0, MAX_LISTED_COUNT)
@@ -95,6 +108,7 @@ function renderFarm(farm) {
   const reachableCount = farm.pumps.filter(({ state }) => state === "reachable").length;
   setTextById("farm-summary", `${reachableCount} of ${formatCount(farm.pumps.length, "pump")} ` +
     `reachable from pump ${farm.pump} · updated ${formatTime(farm.time_us)}`);
+  setTextById("farm-firmware", describeFirmware(farm.firmware));
   const isReachable = (/** @type {FarmPump} */ pump) => Number(pump.state === "reachable");
   const pumps = [...farm.pumps].sort((left, right) => isReachable(left) - isReachable(right));
   renderItems("pumps", pumps, "id", (fields, pump) => renderPump(fields, pump, farm));

@@ -295,6 +295,12 @@ export interface FarmDevice extends Device {
   battery_percent?: number;
 }
 
+export interface FirmwareCounts {
+  serial: number;
+  counts: Record<string, number>;
+  unknown_pumps?: number[];
+}
+
 export interface FarmPump extends FarmDevice {
   state: "reachable" | "unreachable" | "unknown" | "never_seen";
   heard_us: number | null;
@@ -303,6 +309,7 @@ export interface FarmPump extends FarmDevice {
   site_list_revision: string | null;
   alarms: string[] | null;
   controller_count: number | null;
+  firmware: FirmwareCounts | null;
   silent_controllers: FarmDevice[] | null;
   open_valves: FarmDevice[] | null;
   unknown_valves: FarmDevice[] | null;
@@ -312,5 +319,6 @@ export interface FarmPump extends FarmDevice {
 export interface FarmStatus {
   time_us: number;
   pump: number;
+  firmware: FirmwareCounts | null;
   pumps: FarmPump[];
 }
