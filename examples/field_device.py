@@ -3,7 +3,8 @@
 
 Both devices are files, as Linux presents an ADC input and a GPIO output. The actuator is on only
 while the daemon keeps confirming that the valve is open, so it turns off when the daemon dies or
-hangs, and when this program starts or stops. The pump's messages are logged.
+hangs, and when this program starts or stops. The pump's messages are logged. The setting
+`reading_interval_s` replaces --interval while it is set.
 """
 
 import argparse
@@ -111,17 +112,21 @@ def remove_line_terminator(contents: bytes) -> bytes:
 
 
 class PolledFile:
-    """Reads a device at a fixed interval on a thread of its own, because a read can block."""
+    """Reads a device at an interval on a thread of its own, because a read can block."""
 
     def __init__(self, path: Path, interval_s: float) -> None:
         # Only the newest contents wait for the node.
         self.contents: deque[bytes | None] = deque(maxlen=1)
-        threading.Thread(target=self._poll_file, args=(path, interval_s), daemon=True).start()
+        self.interval_s = interval_s
+        threading.Thread(target=self._poll_file, args=(path,), daemon=True).start()
 
-    def _poll_file(self, path: Path, interval_s: float) -> None:
+    def _poll_file(self, path: Path) -> None:
         while True:
             self.contents.append(read_device(path))
-            time.sleep(interval_s)
+            read_time = time.monotonic()
+            # A new interval also applies to the wait in progress.
+            while (remaining_s := read_time + self.interval_s - time.monotonic()) > 0:
+                time.sleep(min(remaining_s, POLL_INTERVAL_S))
 
 
 def report_battery(node: NodeConnection, contents: bytes | None) -> None:
@@ -134,14 +139,28 @@ def report_battery(node: NodeConnection, contents: bytes | None) -> None:
 
 
 class Sensor:
-    """Sends the contents of a file, and the battery level, to the pump at a fixed interval."""
+    """Sends the contents of a file, and the battery level, to the pump at an interval."""
 
     def __init__(
         self, path: Path, battery_path: Path | None, interval_s: float, *, is_binary: bool
     ) -> None:
         self._is_binary = is_binary
+        self._default_interval_s = interval_s
         self._battery = PolledFile(battery_path, interval_s) if battery_path else None
         self._readings = PolledFile(path, interval_s)
+
+    def apply_settings(self, node: NodeConnection) -> None:
+        try:
+            settings = node.call_method("config_show")["settings"]
+        except RequestError:
+            return  # A daemon of version 0.3.0 has no settings.
+        interval_s = settings.get("reading_interval_s", self._default_interval_s)
+        if interval_s == self._readings.interval_s or interval_s <= 0:
+            return
+        logging.info("reading interval %g s", interval_s)
+        self._readings.interval_s = interval_s
+        if self._battery:
+            self._battery.interval_s = interval_s
 
     def send_due_reading(self, node: NodeConnection) -> None:
         if self._battery and self._battery.contents:
@@ -189,6 +208,7 @@ def serve_node(socket_path: Path, sensor: Sensor, actuator: Actuator, inbox: Inb
                 POLL_INTERVAL_S, valve["remaining_s"] or POLL_INTERVAL_S
             )
             actuator.set_position(is_open=valve["open"])
+            sensor.apply_settings(node)
             sensor.send_due_reading(node)
             inbox.log_new_messages(node)
             time.sleep(max(0, next_poll_time - time.monotonic()))
@@ -201,7 +221,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", action="store_true", help="the reading is never a line of text")
     parser.add_argument("--actuator", type=Path, required=True, help="file that takes 1 or 0")
     parser.add_argument("--battery", type=Path, help="file with the battery level in percent")
-    parser.add_argument("--interval", type=float, default=30, help="seconds between readings")
+    parser.add_argument("--interval", type=float, default=30, help="default reading interval")
     return parser.parse_args()
 
 

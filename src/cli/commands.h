@@ -20,6 +20,7 @@ void add_ping_command(CLI::App& parent);
 void add_send_command(CLI::App& parent);
 void add_inbox_command(CLI::App& parent);
 void add_valve_command(CLI::App& parent);
+void add_config_command(CLI::App& parent);
 void add_firmware_command(CLI::App& parent);
 
 }  // namespace fieldmesh

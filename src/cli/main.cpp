@@ -32,6 +32,7 @@ void add_commands(CLI::App& app) {
   add_valve_command(app);
   for (const auto& [name, description] : kStationCommands)
     app.add_subcommand(std::string(name), description);
+  add_config_command(app);
   add_firmware_command(app);
 }
 

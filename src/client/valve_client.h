@@ -38,6 +38,11 @@ class ValveClient {
   [[nodiscard]] Reply<Json> send_to_group(const ValveGroup& group, const Json& request);
   /// Reloads the commands in `result` that have no outcome yet.
   [[nodiscard]] Reply<void> update_outcomes(Json& result);
+  /// Returns a result without outcomes: this pump's members in "valves", and the other unrevoked
+  /// ones in "remaining_pumps". A valve that this pump has heard and the site list gives to another
+  /// may be at either, so it is in both, with "assigned_pump". Unless `is_open` is set, a site's
+  /// replaced devices are members until they are revoked, because they may still drive its valve.
+  Reply<Json> select_valves(const ValveGroup& group, bool is_open);
 
  private:
   /// Returns the group's `version_token`, or null if the node has none.
@@ -54,11 +59,6 @@ class ValveClient {
   /// True if the pump has stored a command with the id of `request`.
   bool is_retry(const Json& request);
   bool has_history(NodeId controller);
-  /// Returns a result without outcomes: this pump's members in "valves", and the other unrevoked
-  /// ones in "remaining_pumps". A valve that this pump has heard and the site list gives to another
-  /// may be at either, so it is in both, with "assigned_pump". Unless `is_open` is set, a site's
-  /// replaced devices are members until they are revoked, because they may still drive its valve.
-  Reply<Json> select_valves(const ValveGroup& group, bool is_open);
   /// Returns the unrevoked ids of both arguments that the site list lacks. Any block may have them.
   std::set<NodeId> find_unlisted_ids(std::set<NodeId> ids,
                                      const std::map<NodeId, NodeId>& foreign_ids) const;

@@ -51,6 +51,7 @@ class BasicControllerNode final : public BasicNode<MeshMemoryType, ControllerTra
     const Updater* updater = this->find_updater();
     return updater != nullptr && updater->is_activation_due() && !get_valve_close_time();
   }
+  const Settings& get_settings() const { return get_transport().get_settings(); }
   ValveVersion get_valve_version() const { return get_transport().get_valve().get_version(); }
 };
 

@@ -5,6 +5,8 @@
 
 namespace fieldmesh {
 
+struct Settings;
+
 /// Events that a node reports to its host. A handler must not call back into the node.
 class Observer {
  public:
@@ -27,6 +29,8 @@ class Observer {
                                   MessageState /*state*/) {}
   /// A controller's valve must open or close now. It is closed at every start.
   virtual void on_valve_changed(bool /*is_open*/) {}
+  /// A controller durably stored new settings. Also reported once at start, for the stored ones.
+  virtual void on_settings_changed(const Settings& /*settings*/) {}
   /// A pump durably recorded what `controller` did with the valve command `id`.
   virtual void on_valve_reported(NodeId /*controller*/, MessageId /*id*/) {}
   /// The update flash durably holds the whole verified image with this serial.

@@ -1,5 +1,6 @@
 #include "daemon/controller_role.h"
 
+#include "client/settings_client.h"
 #include "core/controller_node.h"
 #include "daemon/cursor_range_file.h"
 #include "daemon/high_water_mark_file.h"
@@ -45,6 +46,7 @@ class ControllerRole final : public NodeRole {
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
     if (method == "send") return send_message(request);
     if (method == "valve_state") return get_valve_state(request);
+    if (method == "config_show") return show_settings(request);
     if (method == "set_battery") return set_battery(request);
     if (method == "cursor_ranges") return list_cursor_ranges(range_file_.get_ranges(), request);
     return std::nullopt;
@@ -71,6 +73,11 @@ class ControllerRole final : public NodeRole {
     return Json{{"open", remaining > 0s},
                 {"remaining_s", remaining.count()},
                 {"version", station::format_valve_version(node_.get_valve_version())}};
+  }
+
+  Json show_settings(const Request& request) const {
+    request.reject_unknown_fields();
+    return {{"settings", client::encode_setting_values(node_.get_settings())}};
   }
 
   Json set_battery(Request& request) {

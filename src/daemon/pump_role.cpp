@@ -8,6 +8,7 @@
 #include "daemon/firmware_methods.h"
 #include "daemon/host_reporter.h"
 #include "daemon/restore_handler.h"
+#include "daemon/settings_methods.h"
 #include "daemon/summary_methods.h"
 #include "station/reading_cursor.h"
 #include "station/schema.h"
@@ -76,9 +77,11 @@ class PumpRole final : public NodeRole {
   }
 
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
-    if (is_batched_method(method)) update_listed_pumps();
+    if (is_batched_method(method) || method == "config_set") update_listed_pumps();
     if (method == "controllers") return list_controllers(request);
     if (method == "firmware_progress") return get_firmware_progress(node_, request);
+    if (method == "config_show") return show_settings(node_, request);
+    if (method == "config_set") return change_settings(node_, store_, request);
     if (method == "heard_devices") check_heard_devices();
     if (auto result = execute_summary_method(SummarizedPump::from_node(node_), method, request))
       return result;

@@ -5,6 +5,7 @@
 
 #include "core/observer.h"
 #include "core/platform/platform.h"
+#include "core/transport/settings.h"
 
 namespace fieldmesh::firmware {
 
@@ -49,6 +50,8 @@ class Board : public Observer {
   virtual std::optional<std::uint8_t> measure_battery_percent() = 0;
   /// Drives the valve, which must be closed at power-on.
   void on_valve_changed(bool is_open) override = 0;
+  /// Takes readings at kReadingIntervalSetting from now on, or at the board's default without it.
+  void on_settings_changed(const Settings& settings) override = 0;
 
  protected:
   ~Board() = default;

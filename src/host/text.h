@@ -28,6 +28,9 @@ std::string encode_base64(ByteView bytes);
 /// Accepts decimal digits for a value from 1 to kMaxNodeId.
 [[nodiscard]] std::optional<NodeId> parse_node_id(std::string_view text);
 
+/// The parts refer to `text`. An empty `text` has one empty part.
+std::vector<std::string_view> split_text(std::string_view text, char separator);
+
 /// Returns "controller" or "pump".
 std::string_view get_role_name(Role role);
 

@@ -23,6 +23,7 @@ class MemoryPumpStore : public PumpStore {
   std::set<NodeId> load_borrowed_ids() const override { return borrowed_ids_; }
   std::optional<std::uint16_t> load_table_version() const override { return table_version_; }
   HeardDeviceMap load_heard_devices() const override;
+  std::map<NodeId, SettingsRow> load_settings() const override { return settings_; }
   std::vector<ReadingRange> load_ranges(NodeId source) const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;
@@ -40,6 +41,7 @@ class MemoryPumpStore : public PumpStore {
   std::set<NodeId> borrowed_ids_;
   std::optional<std::uint16_t> table_version_;
   ReporterTable heard_devices_;
+  std::map<NodeId, SettingsRow> settings_;
   std::deque<Command> commands_;  // In insertion order.
   std::map<std::pair<NodeId, MessageId>, std::size_t> command_indexes_;
 };

@@ -81,6 +81,7 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
   }
   /// True while commits fail, for example on a full disk. Nothing is acknowledged meanwhile.
   bool has_storage_failure() const { return get_transport().has_storage_failure(); }
+  SettingsSender& get_settings_sender() { return get_transport().get_settings_sender(); }
   Quarantine& get_quarantine() { return get_transport().get_quarantine(); }
   SummaryExchange& get_summary_exchange() { return get_transport().get_summary_exchange(); }
 };

@@ -12,6 +12,7 @@ PumpSession::PumpSession(const PumpContext& context, GroupCommit& writes, NodeId
 
 void PumpSession::restore_record(const ControllerRecord& record) {
   receiver_.emplace(context_, writes_, controller_, record_.emplace(record));
+  settings_counter_ = record.highest_counter;
 }
 
 bool PumpSession::is_cloned() const {
@@ -122,6 +123,8 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
     receiver_->handle_message(header, id.sequence, *payload);
   } else if (header.type == SegmentType::kPingReply) {
     handle_ping_reply(header, *payload);
+  } else if (header.type == SegmentType::kSettingsReport) {
+    record_settings_news(ByteVector(payload->begin(), payload->end()), header.counter);
   } else if (header.type == SegmentType::kValveStatus) {
     handle_valve_status(header, *payload, state);
   } else {
@@ -177,7 +180,7 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
   record_->has_session = true;
   record_->is_secondary = true;
   record_->keys = handshake_->response.keys;
-  record_->highest_counter = report_counter_ = 0;
+  record_->highest_counter = report_counter_ = settings_counter_ = 0;
   confirmed_epoch_ = {};
   sender_.start_session(context_.clock.get_time() - handshake_->replied_at);
   valve_.start_session(context_.clock.get_time() - handshake_->replied_at);
@@ -225,6 +228,8 @@ void PumpSession::handle_control(const UpHeader& header, ByteView payload,
     sender_.handle_status(*control->status, header.counter, *record_);
     writes_.stage_controller(controller_, *record_);
   }
+  if (control->report && has_session())
+    record_settings_news(control->settings_digest, header.counter);
   if (control->page && control->page->number > record_->readings.request.page_number)
     record_standby_role(*control);
   if (control->closed_valve_version)
@@ -280,6 +285,12 @@ void PumpSession::handle_ping_reply(const UpHeader& header, ByteView payload) {
   // An echo from an earlier boot gives an arbitrary round trip, almost always of days.
   ping_result_ = std::make_unique<PingResult>(
       PingResult{context_.clock.get_time() - round_trip, round_trip, *reply});
+}
+
+void PumpSession::record_settings_news(SettingsNews news, std::uint16_t counter) {
+  if (counter <= settings_counter_) return;
+  settings_counter_ = counter;
+  settings_news_ = std::move(news);
 }
 
 void PumpSession::record_report(const DeviceReport& report, std::uint16_t counter) {

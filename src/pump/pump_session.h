@@ -8,6 +8,7 @@
 #include "pump/command_sender.h"
 #include "pump/reading_receiver.h"
 #include "pump/reply_queue.h"
+#include "pump/settings_sender.h"
 #include "pump/valve_session.h"
 
 namespace fieldmesh {
@@ -67,6 +68,9 @@ class PumpSession {
   const CommandSender& get_sender() const { return sender_; }
   /// The latest one, or nullptr.
   const PingResult* get_ping_result() const { return ping_result_.get(); }
+  /// Returns what the controller has last said about its settings, once. It says nothing to a
+  /// pump other than its owner.
+  SettingsNews take_settings_news() { return std::exchange(settings_news_, {}); }
   /// True if the session holds nothing that was authenticated or accepted from a client.
   bool is_unused() const { return !record_ && !handshake_ && get_queued_count() == 0; }
   /// True if several devices have run the identity within kCloneHoldTime, by either clock.
@@ -122,6 +126,7 @@ class PumpSession {
   void record_owner_role();
   void handle_page(const InventoryPage& page, const ClockSample& clock);
   void handle_ping_reply(const UpHeader& header, ByteView payload);
+  void record_settings_news(SettingsNews news, std::uint16_t counter);
   void record_report(const DeviceReport& report, std::uint16_t counter);
 
   const PumpContext& context_;
@@ -137,6 +142,9 @@ class PumpSession {
   ValveSession valve_{context_, writes_, controller_, record_};
   Instant cloned_until_{};
   std::unique_ptr<PingResult> ping_result_;
+  SettingsNews settings_news_;
+  /// UpHeader::counter of the latest SettingsNews.
+  std::uint16_t settings_counter_ = 0;
   /// UpHeader::counter of the latest report.
   std::uint16_t report_counter_ = 0;
   /// The epoch that a ConfirmationTag has confirmed in this session.

@@ -1,6 +1,7 @@
 // A pump's durable inbox, outbox and sessions.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -48,6 +49,13 @@ struct CancelRequest {
   std::string request_id;
 };
 
+/// The settings of one controller, each as from encode_settings().
+struct SettingsRow {
+  std::vector<std::uint8_t> desired;
+  std::optional<std::vector<std::uint8_t>> reported;
+  WallTime reported_at{};
+};
+
 /// The writes of one transaction.
 struct PumpBatch {
   /// Appended. The cursors continue from get_last_inbox_cursor().
@@ -68,6 +76,10 @@ struct PumpBatch {
   std::set<NodeId> refilling_ids;
   /// Applied in this order. Each is inserted or replaced by (source, first); an empty one deletes.
   std::vector<ReadingRange> ranges;
+  /// Inserted or replaced by controller.
+  std::map<NodeId, SettingsRow> settings;
+  /// A client waits to hear whether `settings` are stored.
+  bool has_settings_request = false;
 };
 
 /// PumpNode groups its writes in memory, so a store holds only committed state. A read that fails
@@ -84,6 +96,7 @@ class PumpStore {
   virtual std::set<NodeId> load_borrowed_ids() const = 0;
   virtual std::optional<std::uint16_t> load_table_version() const = 0;
   virtual HeardDeviceMap load_heard_devices() const = 0;
+  virtual std::map<NodeId, SettingsRow> load_settings() const { return {}; }
 
   /// Returns them in any order, without ControllerRecord::open_range applied.
   virtual std::vector<ReadingRange> load_ranges(NodeId /*source*/) const { return {}; }

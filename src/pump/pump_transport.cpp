@@ -75,6 +75,7 @@ void PumpTransport::handle_state_change() {
     if (is_moved || was_standby || may_be_moved || has_missed_table ||
         context_.revocations.has_lost_orders())
       session.record_valve_doubt();
+    if (is_moved || may_be_moved || has_missed_table) settings_.record_doubt(controller);
     // A borrower may have closed the valve since.
     if (has_missed_table) session.get_valve().get_sender().withdraw_opens();
     // At the start, send_due_commands() judges an unheard controller, after set_listed_pumps().
@@ -127,6 +128,7 @@ void PumpTransport::run_timers() {
   inventories_.run_timers();
   commands_.send_due_commands();
   replies_.send_replies();
+  settings_.run_timers();
 }
 
 void PumpTransport::queue_replies() {
@@ -144,7 +146,8 @@ void PumpTransport::queue_replies() {
 Instant PumpTransport::get_deadline() const {
   Instant deadline =
       std::min({writes_.get_deadline(), commands_.get_commit_deadline(), quarantine_.get_deadline(),
-                summaries_.get_deadline(), inventories_.get_deadline(), valve_doubt_check_at_});
+                summaries_.get_deadline(), inventories_.get_deadline(), settings_.get_deadline(),
+                valve_doubt_check_at_});
   if (replies_.has_receipts()) {
     deadline = std::min(deadline, context_.clock.get_time() + kGroupCommitDelay);
   }
@@ -282,6 +285,15 @@ bool PumpTransport::has_queued_command(NodeId controller) const {
   return session != sessions_.end() && session->second.get_queued_count() > 0;
 }
 
+const SessionKeys* PumpTransport::find_settings_keys(NodeId controller) const {
+  const auto session = sessions_.find(controller);
+  if (session == sessions_.end() || !session->second.has_session() || quarantine_.is_active() ||
+      context_.is_either_revoked(controller) || is_moved_away(controller)) {
+    return nullptr;
+  }
+  return &session->second.get_record().value().keys;
+}
+
 bool PumpTransport::is_inventory_owed(NodeId controller) const {
   return sessions_.at(controller).has_awaited_range() && is_moved_away(controller) &&
          !context_.is_either_revoked(controller);
@@ -323,6 +335,7 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
       unanswered_.insert(origin);
       if (get_provisioned_pump(origin) != known_pump_id) apply_loans(origin, session->second);
       inventories_.restart_timeout(origin);
+      settings_.handle_contact(origin, session->second.take_settings_news());
       return commands_.handle_contact(session->second);
     }
   }

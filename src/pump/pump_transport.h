@@ -106,6 +106,7 @@ class PumpTransport {
   [[nodiscard]] bool send_ping(NodeId controller);
   std::optional<PingResult> find_ping_result(NodeId controller) const;
   bool has_storage_failure() const { return writes_.has_failed(); }
+  SettingsSender& get_settings_sender() { return settings_; }
   Quarantine& get_quarantine() { return quarantine_; }
   SummaryExchange& get_summary_exchange() { return summaries_; }
 
@@ -117,6 +118,8 @@ class PumpTransport {
   /// See CommandPolicy::has_departed.
   bool has_departed(NodeId controller) const;
   bool has_queued_command(NodeId controller) const;
+  /// See SettingsSender.
+  const SessionKeys* find_settings_keys(NodeId controller) const;
   /// See InventoryRequester. `controller` has a session.
   bool is_inventory_owed(NodeId controller) const;
   void handle_hello(NodeId origin, const SessionHello& hello);
@@ -160,6 +163,7 @@ class PumpTransport {
       make_summary_source(*this, context_, sessions_),
       {store_.load_heard_devices(), std::bind_front(&GroupCommit::stage_heard_device, &writes_)}};
   CommandDispatcher commands_{context_, writes_, sessions_, make_command_policy()};
+  SettingsSender settings_{context_, store_, [this](NodeId id) { return find_settings_keys(id); }};
   std::map<NodeId, NodeId> listed_pumps_;
   std::map<NodeId, NodeId> latest_listed_pumps_;
   /// Newest first.

@@ -209,6 +209,14 @@ ALTER TABLE inbox_pruning ADD COLUMN pruned_failure_count INTEGER NOT NULL DEFAU
 -- A status now usually gives a valve command its outcome before the report does.
 CREATE INDEX valve_changes_by_command ON valve_changes (destination, stream, sequence);
 
+-- One SettingsRow for each controller that has had a setting. The time is NULL without a report.
+CREATE TABLE settings (
+  controller     INTEGER PRIMARY KEY,
+  desired        BLOB NOT NULL,
+  reported       BLOB NOT NULL,
+  reported_at_ms INTEGER
+) STRICT;
+
 -- An interruption can also be the late outcome of an unknown open.
 DROP INDEX interrupted_commands;
 CREATE INDEX interrupted_commands ON commands (updated_at_ms) WHERE valve_outcome IN (5, 17);

@@ -19,11 +19,12 @@ bool is_reading(const InboxMessage& message) { return message.kind != MessageKin
 
 /// True if a refusal of `batch` tells a client that its request has had no effect.
 bool has_refusable_request(const PumpBatch& batch) {
-  return !batch.cancels.empty() || std::ranges::any_of(batch.commands, [](const Command& command) {
-    return command.accepted_at != Instant{} &&
-           (command.kind != MessageKind::kValve ||
-            make_valve_status(command).command.action != ValveAction::kClose);
-  });
+  return batch.has_settings_request || !batch.cancels.empty() ||
+         std::ranges::any_of(batch.commands, [](const Command& command) {
+           return command.accepted_at != Instant{} &&
+                  (command.kind != MessageKind::kValve ||
+                   make_valve_status(command).command.action != ValveAction::kClose);
+         });
 }
 
 template <typename... Values>
@@ -106,6 +107,11 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
         if (has_lost_heard_devices_) break;
         database_.execute_statement("INSERT OR REPLACE INTO heard_devices VALUES (?, ?)", id,
                                     reporter);
+      }
+      for (const auto& [id, row] : batch.settings) {
+        database_.execute_statement("REPLACE INTO settings VALUES (?1, ?2, ?3, iif(?4, ?5, NULL))",
+                                    id, row.desired, row.reported ? *row.reported : ByteView(),
+                                    row.reported.has_value(), row.reported_at);
       }
       if (batch.table_version && !has_lost_table_version_) {
         database_.execute_statement("REPLACE INTO assignment_table (rowid, version) VALUES (1, ?)",
@@ -237,6 +243,23 @@ HeardDeviceMap SqlitePumpStore::load_heard_devices() const {
       devices.emplace(row.get_integer<NodeId>(0), row.get_integer<NodeId>(1));
   });
   return devices;
+}
+
+std::map<NodeId, SettingsRow> SqlitePumpStore::load_settings() const {
+  std::map<NodeId, SettingsRow> rows;
+  Query query = database_.start_query(
+      "SELECT controller, desired, reported, reported_at_ms, reported_at_ms NOT NULL FROM "
+      "settings");
+  while (query.fetch_row()) {
+    SettingsRow& row = rows[query.get_integer<NodeId>(0)];
+    const ByteView desired = query.get_blob(1);
+    row.desired.assign(desired.begin(), desired.end());
+    if (!query.get_integer<bool>(4)) continue;
+    const ByteView reported = query.get_blob(2);
+    row.reported.emplace(reported.begin(), reported.end());
+    row.reported_at = query.get_time(3);
+  }
+  return rows;
 }
 
 std::set<NodeId> SqlitePumpStore::load_borrowed_ids() const {

@@ -35,6 +35,7 @@ class SqlitePumpStore final : public PumpStore {
   std::set<NodeId> load_borrowed_ids() const override;
   std::optional<std::uint16_t> load_table_version() const override;
   HeardDeviceMap load_heard_devices() const override;
+  std::map<NodeId, SettingsRow> load_settings() const override;
   std::vector<ReadingRange> load_ranges(NodeId source) const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;

@@ -54,6 +54,21 @@ def wait_for_key(mesh, board, epoch, node_ids):
     wait_until(has_common_key)
 
 
+def test_image_follows_the_reading_interval_across_a_power_cut(local_mesh, board, run_on_node):
+    local_mesh.start_nodes(PUMP)
+    board.take_reading(b"first contact")
+    wait_for_reading(local_mesh, b"first contact")
+    run_on_node(PUMP, "config", "set", "-c", RELAY, "reading_interval_s=1", "--wait")
+    local_mesh.stop_node(PUMP)
+    board.cut_power()
+    board.power_on()
+    board.take_reading(b"sampled")
+    wait_until(lambda: board.read_events("reading_interval_s")[-1:] == ["reading_interval_s 1"])
+    local_mesh.start_nodes(PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    wait_until(lambda: read_readings(pump).count(b"sampled") >= 3)
+
+
 def test_image_relays_sends_readings_and_drives_its_valve(local_mesh, board, run_on_node):
     local_mesh.start_nodes(PUMP, LEAF)
     readings = [os.urandom(200), b"\xc0\xdb" * 100, b"1"]

@@ -8,11 +8,15 @@ target_link_libraries(fuzz_targets PUBLIC fieldmesh::authority fieldmesh::flash 
 
 if(FIELDMESH_FUZZ)
   # Single files, because their libraries take minutes to build with instrumentation.
-  set(extra_sources src/client/protocol_json.cpp src/client/request.cpp src/harness/scenario.cpp
-      src/harness/toml_reader.cpp tests/mesh/scripted_device.cpp tests/mesh/test_mesh.cpp
+  set(extra_sources src/client/protocol_json.cpp src/client/request.cpp
+      src/harness/scenario.cpp src/harness/toml_reader.cpp
+      src/station/service/codec_set.cpp src/station/service/payload_codec.cpp
+      src/station/service/program.cpp src/station/service/site_index.cpp
+      tests/mesh/scripted_device.cpp tests/mesh/test_mesh.cpp
       tests/radio/test_field.cpp)
   list(TRANSFORM extra_sources PREPEND ${PROJECT_SOURCE_DIR}/)
   add_executable(fieldmesh_fuzz ${extra_sources})
-  target_link_libraries(fieldmesh_fuzz PRIVATE fuzz_targets tomlplusplus::tomlplusplus)
+  target_link_libraries(fieldmesh_fuzz PRIVATE fuzz_targets cctz spdlog::spdlog
+                        tomlplusplus::tomlplusplus)
   target_link_options(fieldmesh_fuzz PRIVATE -fsanitize=fuzzer)
 endif()

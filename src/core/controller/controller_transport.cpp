@@ -16,7 +16,7 @@ ControllerTransport::ControllerTransport(const TransportContext& context, Flash&
       valve_(context_, store_, outbox_),
       receiver_(context_, store_, valve_),
       reporter_(context_, store_, outbox_.get_boot_id()),
-      sender_(context_, session_, outbox_, receiver_, reporter_),
+      sender_(context_, session_, outbox_, receiver_, reporter_, settings_),
       unreachable_since_(context.clock.get_time() - kMinOutage),
       epoch_(context.revocations.get_state().epoch) {
   store_.record_boot();
@@ -245,7 +245,8 @@ Instant ControllerTransport::get_send_deadline() const {
       is_expedited ? resume_at_
                    : std::max(resume_at_, failover_.get_retry_time(session_.get_last_send_time()));
   if (!session_.is_open()) return std::max(session_.get_hello_deadline(), earliest);
-  if (is_keepalive_due() || is_valve_status_due() || ping_timestamp_) return Instant{};
+  if (is_keepalive_due() || is_valve_status_due() || ping_timestamp_ || settings_.is_report_due())
+    return Instant{};
   return std::max(sender_.get_deadline(), earliest);
 }
 
@@ -261,6 +262,8 @@ void ControllerTransport::send_next_segment() {
     session_.send_segment(
         SegmentType::kPingReply, {},
         encode_ping_reply({*echo, sender_.take_report(), context_.network.list_links()}));
+  } else if (settings_.is_report_due()) {
+    session_.send_segment(SegmentType::kSettingsReport, {}, settings_.take_report());
   } else if (is_keepalive_due() && !ranges_.is_page_due()) {
     sender_.send_keepalive(SegmentPriority::kNormal);
   } else {
@@ -318,6 +321,7 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
   exclusion_.clear_suspicion(context_.clock.get_time());
   former_pumps_.confirm_state();
   if (header.has_message_id()) return receiver_.handle_message(header, id, *payload);
+  if (header.type == SegmentType::kSettingsRequest) return settings_.handle_request(*payload);
   if (header.type == SegmentType::kDownValve) {
     const ValveVersion version = valve_.get_version();
     if (const auto request = parse_valve_request(*payload))

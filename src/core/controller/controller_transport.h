@@ -55,6 +55,7 @@ class ControllerTransport {
   const FlashMessageStore& get_store() const { return store_; }
   const HolderLedger& get_ledger() const { return outbox_.get_ledger(); }
   const Valve& get_valve() const { return valve_; }
+  const Settings& get_settings() const { return settings_.get_settings(); }
 
  private:
   /// A pump's confirmation of the state protects a controller that has lost orders from every
@@ -87,6 +88,7 @@ class ControllerTransport {
   ExclusionDetector exclusion_;
   CommandReceiver receiver_;
   DeviceReporter reporter_;
+  SettingsReceiver settings_{store_, context_.observer};
   OutboxSender sender_;
   RangeSender& ranges_ = sender_.get_ranges();
   Standbys standbys_;

@@ -3,12 +3,14 @@
 namespace fieldmesh {
 
 OutboxSender::OutboxSender(const TransportContext& context, ControllerSession& session,
-                           Outbox& outbox, CommandReceiver& receiver, DeviceReporter& reporter)
+                           Outbox& outbox, CommandReceiver& receiver, DeviceReporter& reporter,
+                           const SettingsReceiver& settings)
     : context_(context),
       session_(session),
       outbox_(outbox),
       receiver_(receiver),
       reporter_(reporter),
+      settings_(settings),
       ranges_(context, session, outbox, *this),
       keepalive_interval_(context.add_jitter(kKeepaliveInterval)) {}
 
@@ -48,6 +50,7 @@ void OutboxSender::send_keepalive(SegmentPriority priority) {
   const MessageId head = ranges_.get_head();
   if (reporter_.is_report_due() || reporter_.is_report_outdated()) {
     control.report = take_report();
+    control.settings_digest = settings_.get_digest();
     control.needs_confirmation = reporter_.is_unconfirmed();
     if (ranges_.is_range_open() && outbox_.is_of_this_boot(head.sequence))
       control.clock = ranges_.sample_clock();
@@ -72,6 +75,7 @@ void OutboxSender::confirm_report(std::uint32_t echo) {
 UpControl OutboxSender::take_page_control() {
   UpControl control = receiver_.take_status();
   control.report = take_report();
+  control.settings_digest = settings_.get_digest();
   return control;
 }
 

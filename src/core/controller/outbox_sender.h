@@ -2,6 +2,7 @@
 
 #include "core/controller/command_receiver.h"
 #include "core/controller/range_sender.h"
+#include "core/controller/settings_receiver.h"
 #include "core/transport/device_reporter.h"
 
 namespace fieldmesh {
@@ -11,7 +12,8 @@ namespace fieldmesh {
 class OutboxSender final : private ControlSource {
  public:
   OutboxSender(const TransportContext& context, ControllerSession& session, Outbox& outbox,
-               CommandReceiver& receiver, DeviceReporter& reporter);
+               CommandReceiver& receiver, DeviceReporter& reporter,
+               const SettingsReceiver& settings);
 
   RangeSender& get_ranges() { return ranges_; }
 
@@ -41,6 +43,7 @@ class OutboxSender final : private ControlSource {
   Outbox& outbox_;
   CommandReceiver& receiver_;
   DeviceReporter& reporter_;
+  const SettingsReceiver& settings_;
   RangeSender ranges_;
   Duration keepalive_interval_;
   Instant offer_expected_until_{};

@@ -84,7 +84,8 @@ enum class RecordType : std::uint8_t {
   kSpilledLedger = 17,
   kInboxTaggedMessage = 18,
   /// Versions up to 0.3.0 have also written the types 16, 19 and 20, which are ignored.
-  kLast = 20,
+  kSettings = 21,
+  kLast = kSettings,
 };
 
 struct Record {

@@ -16,12 +16,14 @@ InboxMark read_mark(Reader& reader) {
 }  // namespace
 
 Payload encode_up_control(const UpControl& control) {
-  const auto& [status, closed_valve_version, report, needs_confirmation, clock, page] = control;
+  const auto& [status, closed_valve_version, report, needs_confirmation, clock, page,
+               settings_digest] = control;
+  const bool has_settings = settings_digest != SettingsDigest{};
   Payload bytes;
   Writer writer(bytes);
-  writer.write_u8(pack_flags({status.has_value(), status && status->closed_end,
-                              closed_valve_version.has_value(), report.has_value(),
-                              needs_confirmation, clock.has_value(), page.has_value()}));
+  writer.write_u8(pack_flags(
+      {status.has_value(), status && status->closed_end, closed_valve_version.has_value(),
+       report.has_value(), needs_confirmation, clock.has_value(), page.has_value(), has_settings}));
   if (status) {
     write_mark(status->position, bytes);
     writer.write_u32(status->echo);
@@ -29,6 +31,7 @@ Payload encode_up_control(const UpControl& control) {
   }
   if (closed_valve_version) writer.write_bytes(encode_valve_version(*closed_valve_version));
   if (report) writer.write_bytes(encode_device_report(*report));
+  if (has_settings) writer.write_u32(to_underlying(settings_digest));
   if (clock) {
     writer.write_bytes(encode_instant(clock->now))
         .write_bytes(encode_pump_time(clock->origin))
@@ -47,12 +50,15 @@ std::optional<UpControl> parse_up_control(ByteView bytes) {
   bool has_report = false;
   bool has_clock = false;
   bool has_page = false;
-  unpack_flags(reader.read_u8(), {&has_status, &has_closed_end, &has_valve_version, &has_report,
-                                  &control.needs_confirmation, &has_clock, &has_page});
+  bool has_settings = false;
+  unpack_flags(reader.read_u8(),
+               {&has_status, &has_closed_end, &has_valve_version, &has_report,
+                &control.needs_confirmation, &has_clock, &has_page, &has_settings});
   if (has_status) control.status = {read_mark(reader), reader.read_u32()};
   if (has_status && has_closed_end) control.status->closed_end = read_mark(reader);
   if (has_valve_version) control.closed_valve_version = read_valve_version(reader);
   if (has_report) control.report = read_device_report(reader);
+  if (has_settings) control.settings_digest = SettingsDigest{reader.read_u32()};
   if (has_clock)
     control.clock = {read_instant(reader), read_pump_time(reader), read_pump_time(reader)};
   if (has_page && has_report && has_clock) control.page = read_inventory_page(reader);

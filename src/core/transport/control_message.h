@@ -6,6 +6,7 @@
 
 #include "core/transport/device_report.h"
 #include "core/transport/inventory.h"
+#include "core/transport/settings.h"
 #include "core/transport/stream_control.h"
 #include "core/transport/valve_version.h"
 
@@ -23,6 +24,8 @@ struct UpControl {
   std::optional<ClockSample> clock;
   /// Requires `report` and `clock`.
   std::optional<InventoryPage> page;
+  /// With each `report` to the controller's own pump. Zero takes no bytes.
+  SettingsDigest settings_digest{};
 };
 
 /// From a pump, in SegmentType::kDownControl.

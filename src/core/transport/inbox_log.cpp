@@ -239,6 +239,7 @@ std::uint64_t read_any_tag(const RecordLog& log, const Record& record) {
 }
 
 RecordType get_record_type(LedgerKind kind) {
+  if (kind == LedgerKind::kSettings) return RecordType::kSettings;
   return kind == LedgerKind::kHolders ? RecordType::kHolderLedger : RecordType::kSeriesHistory;
 }
 
@@ -504,7 +505,8 @@ void InboxLog::evict_oldest_pages() {
     if (checkpoint_.boot_count > 0) save_boot_count();
     if (!revoked_pump_ids_.empty()) save_revoked_pumps();
     if (!request_tags_.empty()) save_request_tags();
-    if (repeat_ledger_record(LedgerKind::kHolders) && repeat_ledger_record(LedgerKind::kSeries)) {
+    if (repeat_ledger_record(LedgerKind::kHolders) && repeat_ledger_record(LedgerKind::kSeries) &&
+        repeat_ledger_record(LedgerKind::kSettings)) {
       release_pages_before(
           control_log_, std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
     }

@@ -65,9 +65,9 @@ inline void move_last_mark(InboxMarks& marks, MessageId position) {
 
 /// Opaque to the store; empty on a new disk.
 using ValveRecord = ByteBuffer<24>;
-/// Opaque to the store. See HolderLedger and SeriesHistory.
+/// Opaque to the store. See HolderLedger, SeriesHistory and SettingsReceiver.
 using LedgerRecord = ByteBuffer<250>;
-enum class LedgerKind : std::uint8_t { kHolders, kSeries };
+enum class LedgerKind : std::uint8_t { kHolders, kSeries, kSettings };
 
 /// Old entries of the HolderLedger, which the outbox keeps as long as its earlier messages.
 struct SpilledLedger {

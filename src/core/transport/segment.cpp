@@ -58,7 +58,8 @@ UpAssociatedData encode_binding(const UpBinding& binding) {
 
 bool has_down_header(SegmentType type) {
   return (type >= SegmentType::kDownControl && type <= SegmentType::kDownValve) ||
-         type == SegmentType::kDownMessageTag || type == SegmentType::kDownTaggedApplication;
+         type == SegmentType::kDownMessageTag || type == SegmentType::kDownTaggedApplication ||
+         type == SegmentType::kSettingsRequest;
 }
 
 std::size_t get_down_header_size(SegmentType type) {
@@ -142,7 +143,7 @@ std::optional<UpHeader> parse_up_header(ByteView segment) {
   }
   const bool is_up_type =
       (header.type >= SegmentType::kUpControl && header.type <= SegmentType::kPingReply) ||
-      header.type == SegmentType::kValveStatus;
+      header.type == SegmentType::kValveStatus || header.type == SegmentType::kSettingsReport;
   if (!is_up_type || !has_valid_size(segment, kHeaderBytes)) return std::nullopt;
   return header;
 }

@@ -48,6 +48,9 @@ enum class SegmentType : std::uint8_t {
   // From a controller to its pump.
   kValveStatus = 0x24,
   kStateConfirmations = 0x32,  // Of several controllers.
+  // From a pump to a controller, and the answer. See SettingsReceiver.
+  kSettingsRequest = 0x38,
+  kSettingsReport = 0x39,
 };
 
 SegmentType get_segment_type(ByteView segment);
@@ -85,7 +88,7 @@ struct UpHeader {
   }
   bool has_message_id() const {
     return type != SegmentType::kUpControl && type != SegmentType::kPingReply &&
-           type != SegmentType::kValveStatus;
+           type != SegmentType::kValveStatus && type != SegmentType::kSettingsReport;
   }
 };
 
@@ -115,7 +118,8 @@ struct DownHeader {
   Bytes<7> salt{};
 
   bool has_message_id() const {
-    return type != SegmentType::kDownControl && type != SegmentType::kDownValve;
+    return type != SegmentType::kDownControl && type != SegmentType::kDownValve &&
+           type != SegmentType::kSettingsRequest;
   }
 };
 

@@ -10,7 +10,8 @@
 namespace fieldmesh::mps2 {
 namespace {
 
-/// Takes each datagram of the sensor port as a reading, and prints its events.
+/// Takes each datagram of the sensor port as a reading, and prints its events. With a reading
+/// interval, the last datagram is the sensor's value instead, and is sampled at that interval.
 class EmulatedBoard final : public firmware::Board, private firmware::UpdateBoard {
  public:
   firmware::SerialPort& get_radio_port() { return radio_port_; }
@@ -23,6 +24,7 @@ class EmulatedBoard final : public firmware::Board, private firmware::UpdateBoar
   void sleep_until(Instant deadline) override {
     while (!radio_port_.has_input() && !sensor_port_.has_input()) {
       const Instant now = clock_.get_time();
+      if (sensor_value_) deadline = std::min(deadline, next_sample_at_);
       if (now >= deadline) return;
       sleep_for(std::min(deadline - now, HostSerialPort::kPollInterval));
     }
@@ -30,10 +32,17 @@ class EmulatedBoard final : public firmware::Board, private firmware::UpdateBoar
 
   std::optional<Payload> pop_reading() override {
     while (const std::optional<ByteView> reading = sensor_link_.receive_datagram()) {
-      if (reading->size() <= Payload::capacity()) return Payload(*reading);
-      report_send_result(tl::unexpected(SendError::kPayloadTooLarge));
+      if (reading->size() > Payload::capacity()) {
+        report_send_result(tl::unexpected(SendError::kPayloadTooLarge));
+        continue;
+      }
+      sensor_value_ = Payload(*reading);
+      if (!reading_interval_) return sensor_value_;
     }
-    return std::nullopt;
+    if (!reading_interval_ || !sensor_value_ || clock_.get_time() < next_sample_at_)
+      return std::nullopt;
+    next_sample_at_ = clock_.get_time() + *reading_interval_;
+    return sensor_value_;
   }
   void report_send_result(const tl::expected<MessageId, SendError>& result) override {
     if (result) return print_line("reading_accepted", to_underlying(result->sequence));
@@ -42,6 +51,13 @@ class EmulatedBoard final : public firmware::Board, private firmware::UpdateBoar
   std::optional<std::uint8_t> measure_battery_percent() override { return std::nullopt; }
 
   void on_valve_changed(bool is_open) override { print_line("valve", is_open ? "open" : "closed"); }
+  void on_settings_changed(const Settings& settings) override {
+    const auto interval_s = settings.find_value(kReadingIntervalSetting).value_or(0);
+    reading_interval_.reset();
+    if (interval_s > 0) reading_interval_ = std::chrono::seconds(interval_s);
+    next_sample_at_ = reading_interval_ ? Instant{} : kNever;
+    print_line("reading_interval_s", static_cast<std::uint32_t>(interval_s));
+  }
   void on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) override {
     print_line("epoch_adopted", to_underlying(epoch), Reader(commitment).read_u32());
   }
@@ -78,6 +94,9 @@ class EmulatedBoard final : public firmware::Board, private firmware::UpdateBoar
   HostSerialPort radio_port_{"radio.tty"};
   HostSerialPort sensor_port_{"sensor.tty"};
   firmware::SerialLink sensor_link_{sensor_port_};
+  std::optional<Payload> sensor_value_;
+  std::optional<Duration> reading_interval_;
+  Instant next_sample_at_ = kNever;
 };
 
 }  // namespace

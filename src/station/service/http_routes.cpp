@@ -5,6 +5,7 @@
 #include <semaphore>
 
 #include "client/farm_status.h"
+#include "client/settings_client.h"
 #include "host/credential.h"
 #include "station/service/assignment_query.h"
 #include "station/service/controller_json.h"
@@ -169,6 +170,48 @@ HttpResponse serve_valves(StationContext& station, const HttpRequest& request) {
   std::optional<std::string> block;
   if (!request.parameters.empty()) block = request.parameters.begin()->second;
   return make_json_response(station.commands.send_to_group(block, {{"method", "valve_status"}}));
+}
+
+/// Selects `controller`, or else `block`, or else all controllers of the pump.
+Json request_settings(StationContext& station, std::optional<NodeId> controller,
+                      const client::ValveGroup& block, const std::optional<std::string>& changes) {
+  PumpClient pump(station.directory);
+  const auto [sites, error] = station.sites.get_snapshot();
+  client::ValveClient valves = pump.create_valve_client(sites->get_sites());
+  auto selection = controller ? client::select_one_controller(valves, *controller)
+                              : valves.select_valves(block, /*is_open=*/true);
+  if (!selection) throw ServiceError(selection.error().code, "{}", selection.error().message);
+  // An unreadable newer list may have further controllers.
+  if (error && !controller) selection->at("has_site_list") = false;
+  return unwrap_result(client::request_settings(pump.get_request_sender(), *selection, changes));
+}
+
+HttpResponse serve_controller_settings(StationContext& station, const HttpRequest& request) {
+  return make_json_response(request_settings(station, get_path_controller(request), {}, {}));
+}
+
+HttpResponse serve_group_settings(StationContext& station, const HttpRequest& request) {
+  check_parameters(request, {"block"});
+  client::ValveGroup block;
+  if (!request.parameters.empty()) block = request.parameters.begin()->second;
+  return make_json_response(request_settings(station, std::nullopt, block, std::nullopt));
+}
+
+Json post_controller_settings(StationContext& station, const HttpRequest& request) {
+  client::Request body(request.body);
+  const auto changes = body.take_required<std::string>("settings");
+  body.reject_unknown_fields();
+  return request_settings(station, get_path_controller(request), {}, changes);
+}
+
+Json post_group_settings(StationContext& station, const HttpRequest& request) {
+  client::Request body(request.body);
+  const auto changes = body.take_required<std::string>("settings");
+  const auto block = body.take_optional<std::string>("block");
+  if (block.has_value() == body.take_optional<bool>("all").value_or(false))
+    throw ServiceError(kBadRequest, "give either block, or all: true");
+  body.reject_unknown_fields();
+  return request_settings(station, std::nullopt, block, changes);
 }
 
 HttpResponse serve_readings(StationContext& station, const HttpRequest& request) {
@@ -402,6 +445,9 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
   add_query("/api/v1/controllers/*/assignment", HttpLane::kNode,
             serve_without_parameters<serve_assignment>);
   add_query("/api/v1/valves", HttpLane::kNode, serve_valves);
+  add_query("/api/v1/config", HttpLane::kNode, serve_group_settings);
+  add_query("/api/v1/controllers/*/config", HttpLane::kNode,
+            serve_without_parameters<serve_controller_settings>);
   add_query("/api/v1/readings", HttpLane::kDatabase, serve_readings);
   add_query("/api/v1/readings.csv", HttpLane::kDatabase,
             std::bind_front(serve_csv, ConcurrencyLimit(kMaxExportCount)), /*is_shareable=*/false);
@@ -422,6 +468,8 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
                post_program_change<ProgramChange::kResume>);
   add_mutation("/api/v1/programs/delete", HttpLane::kDatabase,
                post_program_change<ProgramChange::kDelete>);
+  add_mutation("/api/v1/config", HttpLane::kNode, post_group_settings);
+  add_mutation("/api/v1/controllers/*/config", HttpLane::kNode, post_controller_settings);
   add_command("/api/v1/valves", MessageKind::kValve, /*is_group=*/true);
   add_command("/api/v1/controllers/*/valve", MessageKind::kValve);
   add_command("/api/v1/controllers/*/messages", MessageKind::kApplication);

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "daemon/node_role.h"
+#include "pump/pump_node.h"
+#include "station/sqlite_pump_store.h"
+
+namespace fieldmesh::daemon {
+
+/// A pump's methods `config_show` and `config_set`.
+Json show_settings(PumpNode& node, Request& request);
+Json change_settings(PumpNode& node, const station::SqlitePumpStore& store, Request& request);
+
+}  // namespace fieldmesh::daemon

@@ -1,0 +1,173 @@
+#include "pump/settings_sender.h"
+
+#include "pump/store_error.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr Duration kMinRequestInterval = 4s;
+constexpr Duration kMaxRequestInterval = 5min;
+/// A request is sent only this soon after a contact or a change, so a dead controller costs no
+/// airtime.
+constexpr Duration kRequestWindow = 30s;
+constexpr Duration kReportCommitDelay = 1s;
+
+ByteVector encode_copy(const Settings& settings) {
+  const Payload bytes = encode_settings(settings);
+  return {bytes.begin(), bytes.end()};
+}
+
+/// The controller's report replaces a damaged copy.
+Settings parse_copy(ByteView bytes) { return parse_settings(bytes).value_or(Settings{}); }
+
+}  // namespace
+
+SettingsSender::SettingsSender(const PumpContext& context, PumpStore& store,
+                               std::function<const SessionKeys*(NodeId)> find_keys)
+    : context_(context), store_(store), find_keys_(std::move(find_keys)) {
+  try_store_access([&] {
+    for (auto& [id, row] : store.load_settings()) controllers_[id].row = std::move(row);
+  });
+}
+
+tl::expected<void, SettingsError> SettingsSender::change_settings(
+    const std::set<NodeId>& controllers, const SettingChanges& changes) {
+  PumpBatch batch;
+  for (const NodeId id : controllers) {
+    const auto known = controllers_.find(id);
+    SettingsRow row = known == controllers_.end() ? SettingsRow{} : known->second.row;
+    const auto desired =
+        apply_setting_changes(parse_copy(row.desired), changes, context_.get_pump_time());
+    if (!desired) return tl::unexpected(SettingsError::kTooManyValues);
+    row.desired = encode_copy(*desired);
+    batch.settings.emplace(id, std::move(row));
+  }
+  batch.has_settings_request = true;
+  if (!store_.commit_batch(batch)) return tl::unexpected(SettingsError::kStorageFailure);
+  for (auto& [id, row] : batch.settings) {
+    Controller& controller = controllers_[id];
+    controller.row = std::move(row);
+    controller.request_count = 0;
+    controller.next_request_at = controller.contact_at = context_.clock.get_time();
+    schedule_request(id, controller);
+  }
+  return {};
+}
+
+SettingsStatus SettingsSender::get_status(NodeId controller) const {
+  const auto entry = controllers_.find(controller);
+  if (entry == controllers_.end()) return {};
+  const SettingsRow& row = entry->second.row;
+  SettingsStatus status{.desired = parse_copy(row.desired), .reported_at = row.reported_at};
+  if (row.reported) status.reported = parse_copy(*row.reported);
+  if (entry->second.is_applied()) {
+    status.state = SettingsState::kApplied;
+  } else if (!row.desired.empty() && row.reported != row.desired) {
+    status.state = SettingsState::kPending;
+  }
+  return status;
+}
+
+void SettingsSender::handle_digest(NodeId controller, SettingsDigest digest) {
+  Controller& state = controllers_[controller];
+  // The first two cases save a request in each session.
+  for (const Settings& settings :
+       {parse_copy(state.row.desired), parse_copy(state.row.reported.value_or(state.row.desired)),
+        Settings{}}) {
+    if (compute_settings_digest(settings) == digest)
+      return record_report(controller, state, settings);
+  }
+  state.is_report_current = false;
+  state.has_unknown_digest = true;
+}
+
+void SettingsSender::record_report(NodeId id, Controller& controller, const Settings& settings) {
+  SettingsRow& row = controller.row;
+  const ByteVector reported = encode_copy(settings);
+  // The desired settings already cover a report that the pump has seen.
+  const bool is_new = row.reported != reported;
+  if (is_new) row.desired = encode_copy(merge_settings(parse_copy(row.desired), settings));
+  if (is_new || !controller.is_report_current) {
+    controller.request_count = 0;
+    controller.next_request_at = context_.clock.get_time();
+  }
+  row.reported = reported;
+  row.reported_at = context_.wall_clock.get_wall_time();
+  controller.is_report_current = true;
+  controller.has_unknown_digest = false;
+  if (!is_new || !controller.has_settings()) return;
+  unstored_ids_.insert(id);
+  commit_at_ = std::min(commit_at_, context_.clock.get_time() + kReportCommitDelay);
+}
+
+void SettingsSender::handle_contact(NodeId controller, const SettingsNews& news) {
+  if (const auto* digest = std::get_if<SettingsDigest>(&news)) handle_digest(controller, *digest);
+  if (const auto* report = std::get_if<ByteVector>(&news)) {
+    if (const auto settings = parse_settings(*report))
+      record_report(controller, controllers_[controller], *settings);
+  }
+  const auto entry = controllers_.find(controller);
+  if (entry == controllers_.end()) return;
+  entry->second.contact_at = context_.clock.get_time();
+  schedule_request(controller, entry->second);
+}
+
+void SettingsSender::record_doubt(NodeId controller) {
+  if (const auto entry = controllers_.find(controller); entry != controllers_.end())
+    entry->second.is_report_current = false;
+}
+
+void SettingsSender::schedule_request(NodeId id, const Controller& controller) {
+  if (controller.has_settings() && !controller.is_applied() &&
+      controller.next_request_at < controller.contact_at + kRequestWindow) {
+    schedule_.emplace(controller.next_request_at, id);
+  }
+}
+
+Instant SettingsSender::get_deadline() const {
+  if (schedule_.empty() || !context_.network.has_segment_capacity()) return commit_at_;
+  return std::min(commit_at_, std::max(schedule_.begin()->first, requests_.get_available_time()));
+}
+
+void SettingsSender::run_timers() {
+  const Instant now = context_.clock.get_time();
+  if (commit_at_ <= now) commit_reports();
+  while (get_deadline() <= now) {
+    const auto [request_at, id] = schedule_.extract(schedule_.begin()).value();
+    Controller& controller = controllers_.at(id);
+    if (request_at == controller.next_request_at && !controller.is_applied())
+      send_request(id, controller);
+  }
+}
+
+void SettingsSender::send_request(NodeId id, Controller& controller) {
+  const SessionKeys* keys = find_keys_(id);
+  if (keys == nullptr) return;  // The next contact schedules it again.
+  const Instant now = context_.clock.get_time();
+  const SettingsRow& row = controller.row;
+  Payload payload;
+  if (row.reported != row.desired && !controller.has_unknown_digest) {
+    const Settings expected = row.reported ? parse_copy(*row.reported) : Settings{};
+    payload =
+        encode_settings_replacement({compute_settings_digest(expected), parse_copy(row.desired)});
+  }
+  requests_.consume_token(now);
+  // A refusal is handled like a loss.
+  std::ignore = context_.network.is_reachable(id) &&
+                context_.network.send_segment(
+                    id, context_.seal_unnumbered(*keys, SegmentType::kSettingsRequest, payload),
+                    SegmentPriority::kNormal);
+  controller.next_request_at =
+      now + compute_backoff(kMinRequestInterval, controller.request_count++, kMaxRequestInterval);
+  schedule_request(id, controller);
+}
+
+void SettingsSender::commit_reports() {
+  PumpBatch batch;
+  for (const NodeId id : std::exchange(unstored_ids_, {}))
+    batch.settings.emplace(id, controllers_.at(id).row);
+  commit_at_ = kNever;
+  std::ignore = store_.commit_batch(batch);
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <variant>
+
+#include "pump/confirmation_table.h"
+#include "pump/pump_context.h"
+#include "pump/pump_store.h"
+#include "pump/settings_merge.h"
+
+namespace fieldmesh {
+
+enum class SettingsState : std::uint8_t {
+  kApplied,  // The controller has reported the desired settings since the pump's start or a move.
+  kPending,  // Its last report differs, or it has sent none since a change.
+  kUnknown,
+};
+
+struct SettingsStatus {
+  SettingsState state = SettingsState::kUnknown;
+  Settings desired;
+  /// Empty if the pump has no report.
+  std::optional<Settings> reported;
+  WallTime reported_at{};
+};
+
+/// What a segment from a controller has said about its settings: nothing, the digest, or the
+/// payload of a SegmentType::kSettingsReport.
+using SettingsNews = std::variant<std::monostate, SettingsDigest, ByteVector>;
+
+enum class SettingsError : std::uint8_t { kTooManyValues, kStorageFailure };
+
+/// Holds the desired settings of a pump's controllers, and sends them until each reports them.
+class SettingsSender {
+ public:
+  /// `find_keys` returns null for a controller that this pump cannot or must not configure now.
+  SettingsSender(const PumpContext& context, PumpStore& store,
+                 std::function<const SessionKeys*(NodeId)> find_keys);
+
+  /// Durably changes the settings of all `controllers`, or of none.
+  [[nodiscard]] tl::expected<void, SettingsError> change_settings(
+      const std::set<NodeId>& controllers, const SettingChanges& changes);
+  SettingsStatus get_status(NodeId controller) const;
+
+  /// Follows each authenticated segment of `controller`.
+  void handle_contact(NodeId controller, const SettingsNews& news);
+  /// Another pump may change the settings of `controller`, or may have done so.
+  void record_doubt(NodeId controller);
+
+  void run_timers();
+  Instant get_deadline() const;
+
+ private:
+  /// A request and its report cost about as much as two readings.
+  static constexpr RateLimit kRequestRate{16, 50ms};
+
+  struct Controller {
+    SettingsRow row;
+    /// `row.reported` is from this boot, and no later digest or move has put it in doubt.
+    bool is_report_current = false;
+    /// The controller has settings that neither copy in `row` has.
+    bool has_unknown_digest = false;
+    Instant contact_at{};
+    Instant next_request_at{};
+    unsigned request_count = 0;
+
+    bool is_applied() const { return is_report_current && row.reported == row.desired; }
+    bool has_settings() const {
+      return has_unknown_digest || !row.desired.empty() || (row.reported && !row.reported->empty());
+    }
+  };
+
+  void handle_digest(NodeId controller, SettingsDigest digest);
+  void record_report(NodeId id, Controller& controller, const Settings& settings);
+  void schedule_request(NodeId id, const Controller& controller);
+  void send_request(NodeId id, Controller& controller);
+  void commit_reports();
+
+  const PumpContext& context_;
+  PumpStore& store_;
+  std::function<const SessionKeys*(NodeId)> find_keys_;
+  std::map<NodeId, Controller> controllers_;
+  /// An entry is obsolete unless its time is the controller's `next_request_at`.
+  std::set<std::pair<Instant, NodeId>> schedule_;
+  RateLimiter<kRequestRate> requests_;
+  /// A report that is never stored is only fetched again.
+  std::set<NodeId> unstored_ids_;
+  Instant commit_at_ = kNever;
+};
+
+}  // namespace fieldmesh
