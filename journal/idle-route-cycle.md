@@ -31,5 +31,20 @@ At 250 kbit/s with 6 to 12 pumps, an independent test measured a median that is 
 - A request for a new sequence number after each boot. After a mass restart, that is a [route storm](route-storms.md).
 - Ranks on flash. They change too often for its endurance.
 
-**Tests.** `test_loop_on_an_unused_route_ends_within_30_s`, `test_loop_on_a_weak_link_ends_within_30_s`, and the expected failure
-`test_loop_beside_a_yard_ends_within_30_s`.
+**Third fix: queries only after a restart.** Those queries were most of what several pumps cost. We first blamed the summaries between pumps, wrongly.
+With 12 routes, a node has about five distinct next hops, and nearly all are idle.
+
+| Seed 1, 400 controllers a pump, 200 s | Median, mA | p99, mA |
+| --- | --- | --- |
+| One pump | 0.093 | 0.241 |
+| 12 pumps | 0.116 | 0.280 |
+| 12 pumps, no summaries at all | 0.115 | 0.276 |
+| 12 pumps, with `RestartWatch` | 0.095 | 0.257 |
+| One pump, with `RestartWatch` | 0.090 | 0.251 |
+
+Only a restart makes a cycle, and the restarted node's new next hop is on it. So the warning travels from there along the next hops, in 4 spare bits of a status,
+and each node that gets it queries its next hops at once. That does not wait for a timeout, so it also closed the open case beside a yard. Without a warning,
+only a missed beacon causes a query. The price: a cycle of more than 15 hops can last 53 s, and a dead idle next hop is noticed 24 s later.
+
+**Tests.** `test_loop_on_an_unused_route_ends_within_30_s`, `test_loop_on_a_weak_link_ends_within_30_s`, `test_loop_beside_a_yard_ends_within_30_s`,
+`test_long_loop_in_a_settled_mesh_ends_within_30_s` and `IdleNextHopsAreRarelyQueried`.

@@ -33,6 +33,29 @@ event = [
   { at_s = 10, action = "restart", nodes = [3] },
 ]
 """
+LONG_LOOP_SCENARIO = """
+warmup_s = 240
+duration_s = 120
+traffic = { reading_interval_s = 0, commands_per_s = 0 }
+field.nodes = [
+  [1, "pump", 9000, 0],
+  [2, "pump", 0, 0],
+  [3, "controller", 200, 0, 1],
+  [4, "controller", 300, 173, 1],
+  [5, "controller", 500, 173, 1],
+  [6, "controller", 600, 0, 1],
+  [7, "controller", 500, -173, 1],
+  [8, "controller", 300, -173, 1],
+]
+event = [
+  { at_s = -240, action = "block_links", nodes = [8], to = [2, 3, 4] },
+  { at_s = -240, action = "block_links", nodes = [2, 3, 4], to = [8] },
+  { at_s = 10, action = "heal" },
+  { at_s = 10, action = "block_links", nodes = [3], to = [4] },
+  { at_s = 10, action = "kill", nodes = [2] },
+  { at_s = 10, action = "restart", nodes = [3] },
+]
+"""
 SINKHOLE_SCENARIO = """
 warmup_s = 60
 duration_s = 100
@@ -132,14 +155,20 @@ def test_loop_on_a_weak_link_ends_within_30_s(bin_directory: Path, tmp_path: Pat
         assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
 
 
-@mark_known_issue("a dense layout postpones the queries to a silent next hop")
+def test_long_loop_in_a_settled_mesh_ends_within_30_s(bin_directory: Path, tmp_path: Path) -> None:
+    """The cycle is 3, 8, 7, 6, 5, 4. Only node 8 hears the restart."""
+    path = write_scenario(tmp_path, LONG_LOOP_SCENARIO)
+    for seed in range(1, 21):
+        assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
+
+
 def test_loop_beside_a_yard_ends_within_30_s(bin_directory: Path, tmp_path: Path) -> None:
     yard = "".join(f'  [{10 + index}, "controller", {520 + index % 10}, {60 + index // 10}, 1],\n'
                    for index in range(80))
     scenario = LOOP_SCENARIO.replace("]\nevent", yard + "]\nevent")
     path = write_scenario(tmp_path, scenario)
     for seed in range(1, 21):
-        check_violations(run_simulation(bin_directory, path, "--seed", seed), "routing_loop")
+        assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
 
 
 @mark_known_issue("the airtime of several revoked thieves adds up to jamming")

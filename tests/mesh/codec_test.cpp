@@ -75,6 +75,9 @@ TEST(Codec, Status) {
                        .digest = repeat_byte(0xBB)};
   const std::string fields = "fe 00000005 00000006 000007" + repeat_digit('b', 16);
   check_codec(status, encode_status, parse_status, "01" + fields, 29);
+  status.restart_radius = 14;
+  check_codec(status, encode_status, parse_status, "e1" + fields, 29);
+  status.restart_radius = 0;
 
   status.is_query = false;
   status.key = {repeat_byte(0xCC), repeat_byte(0xDD)};

@@ -30,6 +30,7 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   sender.quality.set_signal(std::min(snr_db, status->snr_db));
   sender.session.boot_id = status->boot_id;
   sender.session.beacon_counter = status->beacon_counter;
+  links_.restart_watch.handle_radius(status->restart_radius, environment_.get_time());
   const bool is_ready = receive_key(sender, *status);
 
   // The source of a catch-up learns that it is over.
@@ -159,7 +160,8 @@ FrameBuffer Reconciler::seal_status(Neighbor& neighbor, bool is_query, std::int8
                        .beacon_counter = links_.beacon_counter,
                        .epoch = state.epoch,
                        .digest = state.digest,
-                       .is_unconfirmed = is_state_unconfirmed()};
+                       .is_unconfirmed = is_state_unconfirmed(),
+                       .restart_radius = links_.restart_watch.get_radius(environment_.get_time())};
   if (links_.keys.has_key() && key_manager_.may_share_key(neighbor.id)) {
     const EpochKey& key = links_.keys.get_adopted_key();
     status.key = {key.commitment, key_manager_.wrap_key_for(neighbor)};

@@ -8,6 +8,7 @@ namespace {
 constexpr unsigned kQueryFlag = 0x01;
 constexpr unsigned kKeyFlag = 0x02;
 constexpr unsigned kUnconfirmedFlag = 0x04;
+constexpr unsigned kRestartRadiusShift = 4;
 
 }  // namespace
 
@@ -15,7 +16,8 @@ LinkPayload encode_status(const StatusMessage& status) {
   LinkPayload payload;
   Writer writer(payload);
   const unsigned flags = (status.is_query ? kQueryFlag : 0) | (status.key ? kKeyFlag : 0) |
-                         (status.is_unconfirmed ? kUnconfirmedFlag : 0);
+                         (status.is_unconfirmed ? kUnconfirmedFlag : 0) |
+                         unsigned{status.restart_radius} << kRestartRadiusShift;
   writer.write_u8(static_cast<std::uint8_t>(flags))
       .write_u8(static_cast<std::uint8_t>(status.snr_db))
       .write_u32(status.boot_id)
@@ -35,7 +37,8 @@ std::optional<StatusMessage> parse_status(ByteView payload) {
                        .beacon_counter = reader.read_u32(),
                        .epoch = Epoch{reader.read_u24()},
                        .digest = reader.read_array<StateDigest>(),
-                       .is_unconfirmed = (flags & kUnconfirmedFlag) != 0};
+                       .is_unconfirmed = (flags & kUnconfirmedFlag) != 0,
+                       .restart_radius = static_cast<std::uint8_t>(flags >> kRestartRadiusShift)};
   if ((flags & kKeyFlag) != 0) {
     status.key = {reader.read_array<KeyCommitment>(), reader.read_array<KeyWrap>()};
   }

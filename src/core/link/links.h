@@ -2,6 +2,7 @@
 #include "core/link/link_cipher.h"
 #include "core/link/load_meter.h"
 #include "core/link/power_supply.h"
+#include "core/link/restart_watch.h"
 
 namespace fieldmesh {
 
@@ -24,6 +25,7 @@ struct Links {
   std::uint32_t beacon_counter = 0;
   LoadMeter load;
   PowerSupply power_supply;
+  RestartWatch restart_watch;
   KeyRing keys;
   LinkCipher cipher;
   TransmitScheduler scheduler;

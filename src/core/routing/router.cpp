@@ -13,6 +13,8 @@ constexpr std::size_t kMaxUnicastNeighborCount = 10;
 constexpr Cost kMarginalCost = 64 * kUnitCost;
 /// With the kReachabilityTimeout of the queries, a cycle of next hops ends within 30 s.
 constexpr Duration kNextHopSilenceTimeout = 17s;
+/// Without a restart nearby there is no cycle, and only a missed beacon causes a query.
+constexpr Duration kMissedBeaconTimeout = kSettledBeaconInterval * 5 / 4 + 1s;
 /// Finds the next hops that were already silent when they were selected.
 constexpr Duration kMaxVerificationInterval = 8s;
 
@@ -355,19 +357,25 @@ void Router::schedule_sequence(RouteSequence sequence) {
 Instant Router::run_timers(Instant now) {
   if (now >= advance_at_) advance_sequence(now);
   if (now >= expire_at_) expire_unused_routes(now);
-  if (now >= verify_at_) verify_next_hops(now);
+  const bool is_restart_new = links_.restart_watch.take_announcement();
+  if (now >= verify_at_ || is_restart_new) verify_next_hops(now, is_restart_new);
   if (now >= maintain_at_) maintain_required_routes(now);
   return std::min({advance_at_, expire_at_, verify_at_, maintain_at_});
 }
 
-void Router::verify_next_hops(Instant now) {
+void Router::verify_next_hops(Instant now, bool queries_all) {
   verify_at_ = now + kMaxVerificationInterval;
   // The queries would add to the contention that delays the beacons.
-  const Duration timeout = kNextHopSilenceTimeout + 4 * links_.scheduler.get_beacon_delay();
+  const Duration contention_delay = 4 * links_.scheduler.get_beacon_delay();
+  const bool is_settled = environment_.is_low_power() && !links_.restart_watch.is_active(now);
   for (const Route& route : table_.get_routes()) {
     if (!route.is_reachable() || is_own(route)) continue;
     const NeighborIndex index = route.next_hop;
-    Instant deadline = links_.neighbors[index].heard_at + timeout;
+    if (queries_all && environment_.is_low_power()) monitor_.verify_link(index);
+    const Neighbor& neighbor = links_.neighbors[index];
+    Instant deadline =
+        neighbor.heard_at + contention_delay +
+        (is_settled && !neighbor.is_pump ? kMissedBeaconTimeout : kNextHopSilenceTimeout);
     if (now >= deadline)
       deadline = std::max(deadline, monitor_.verify_link(index)) + kReachabilityTimeout;
     if (now < deadline) {

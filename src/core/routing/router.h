@@ -105,7 +105,8 @@ class Router final : public FrameSource {
   void advance_sequence(Instant now);
   /// Queries the next hops that have been silent. One that has restarted unnoticed has lost its
   /// rank, and can select a route that leads back to it over this node.
-  void verify_next_hops(Instant now);
+  /// `queries_all` passes the RestartWatch on to the others too.
+  void verify_next_hops(Instant now, bool queries_all);
   /// Keeps the pump ids that an insider invented from outliving it.
   void expire_unused_routes(Instant now);
 

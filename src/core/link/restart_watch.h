@@ -1,0 +1,49 @@
+// Tells a node that one within a few hops has just restarted. That node has lost its ranks, and can
+// select a route that leads back to it over an idle link whose other end has not noticed.
+//
+// A status carries the remaining radius, and each node passes it on to its next hops, so it
+// follows every such cycle. Idle next hops need frequent queries only then.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/time.h"
+
+namespace fieldmesh {
+
+class RestartWatch {
+ public:
+  static constexpr std::uint8_t kMaxRadius = 15;
+
+  /// The radius for this node's statuses.
+  std::uint8_t get_radius(Instant now) const { return now < announced_until_ ? radius_ : 0; }
+  bool is_active(Instant now) const { return now < active_until_; }
+  /// Returns true once for each radius that the next hops must get.
+  bool take_announcement() { return std::exchange(is_announcement_due_, false); }
+
+  void handle_radius(std::uint8_t radius, Instant now) {
+    if (radius == 0) return;
+    active_until_ = now + kWatchTime;
+    if (radius == 1 || (radius <= radius_ + 1 && now < announced_until_ + kHoldTime)) return;
+    radius_ = static_cast<std::uint8_t>(radius - 1);
+    announced_until_ = now + kRelayTime;
+    is_announcement_due_ = true;
+  }
+
+ private:
+  /// A cycle that forms later than this after the boot is ended in time by a missed beacon.
+  static constexpr Duration kBootTime = 30s;
+  /// Covers the retries of a query.
+  static constexpr Duration kRelayTime = 4s;
+  /// Bounds what a reboot loop or an insider causes.
+  static constexpr Duration kHoldTime = 15s;
+  static constexpr Duration kWatchTime = kBootTime + kHoldTime + 30s;
+
+  Instant announced_until_{kBootTime};
+  Instant active_until_{kWatchTime};
+  std::uint8_t radius_ = kMaxRadius;
+  bool is_announcement_due_ = false;
+};
+
+}  // namespace fieldmesh
