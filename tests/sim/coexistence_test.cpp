@@ -70,8 +70,9 @@ TEST(InterferenceTest, MeshLeavesTheAlternateChannelAfterTheInterferenceEnds) {
   EXPECT_GT(frame_count, 1000U);
   mesh.simulation.run_until(900s);
   frame_count = 0;
-  mesh.simulation.run_until(960s);
-  EXPECT_LT(frame_count, 500U);
+  // Loss bursts cause a few such broadcasts, of 66 strobes each, so one minute is too short.
+  mesh.simulation.run_until(900s + 10min);
+  EXPECT_LT(frame_count, 10 * 500U);
 }
 
 TEST(FalseWakeTest, AttackersAtEveryTenthNodeDoNotSlowTheWave) {
