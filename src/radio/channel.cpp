@@ -74,7 +74,7 @@ std::span<const PowerLink> Channel::start_signal(const Signal& signal) {
     if (signal.start_time > states_[link.receiver].listen_until)
       prefetch_object(receivers_[link.receiver]);
   }
-  signals_.add_signal(signal);
+  signals_.add_signal(signal, signal.start_time);
 
   std::vector<PowerLink>& decoding_links = decoding_links_[signal.sender];
   decoding_links.clear();
@@ -96,8 +96,10 @@ std::span<const PowerLink> Channel::end_signal(const Signal& signal) {
   return decoding_links_[signal.sender];
 }
 
-void Channel::truncate_signal(const Signal& signal, MediumTime now) {
-  signals_.truncate_signal(signal, now);
+bool Channel::try_add_interferer(const Signal& signal, MediumTime now) {
+  if (!topology_.get_links(signal.sender).empty()) return false;
+  signals_.add_signal(signal, now);
+  return true;
 }
 
 DecodeOutcome Channel::decode_signal(const Signal& signal, const PowerLink& link) {

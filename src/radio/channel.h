@@ -47,8 +47,10 @@ class Channel {
   std::span<const NodeIndex> get_carrier_receivers() const { return carrier_receivers_; }
   /// Returns those of the same links whose receivers stayed locked.
   std::span<const PowerLink> end_signal(const Signal& signal);
-  /// Ends a signal at `now`, before its end time. Its receivers stay locked and decode nothing.
-  void truncate_signal(const Signal& signal, MediumTime now);
+  /// Replaces start_signal() and end_signal(), before the start, if the sender has no links.
+  bool try_add_interferer(const Signal& signal, MediumTime now);
+  /// Ends any signal of `sender` at `now`. Its receivers stay locked and decode nothing.
+  void truncate_signal(NodeIndex sender, MediumTime now) { signals_.truncate_signal(sender, now); }
 
   /// Draws the outcome for one of the links that end_signal() has just returned.
   DecodeOutcome decode_signal(const Signal& signal, const PowerLink& link);

@@ -35,11 +35,13 @@ LinkTable::LinkTable(std::vector<Position> positions, double range_m, std::uint6
   }
 }
 
-LinkTable LinkTable::select_nodes(std::span<const NodeIndex> nodes) const {
+LinkTable LinkTable::select_nodes(std::span<const NodeIndex> nodes,
+                                  std::size_t receiver_count) const {
   std::vector<Position> positions;
   for (const NodeIndex node : nodes) positions.push_back(positions_[node]);
   LinkTable table(std::move(positions), range_m_, 0);
   table.shadowing_ = shadowing_;
+  table.receiver_count_ = std::min(receiver_count, nodes.size());
   for (NodeIndex& index : table.original_indices_) index = original_indices_[nodes[index]];
   return table;
 }

@@ -53,10 +53,13 @@ class LinkTable {
   /// Coordinates are finite and `range_m` is positive.
   LinkTable(std::vector<Position> positions, double range_m, std::uint64_t seed);
 
-  /// Returns the table of `nodes` alone, in their order and with the same signal levels.
-  LinkTable select_nodes(std::span<const NodeIndex> nodes) const;
+  /// Returns the table of `nodes` alone, in their order and with the same signal levels. A medium
+  /// delivers signals only to the first `receiver_count` of them.
+  LinkTable select_nodes(std::span<const NodeIndex> nodes,
+                         std::size_t receiver_count = SIZE_MAX) const;
 
   std::size_t get_node_count() const { return positions_.size(); }
+  std::size_t get_receiver_count() const { return receiver_count_; }
   const Position& get_position(NodeIndex node) const { return positions_[node]; }
   /// The node's index before any select_nodes(), which keys the random processes of its links.
   NodeIndex get_original_index(NodeIndex node) const { return original_indices_[node]; }
@@ -85,6 +88,7 @@ class LinkTable {
 
   std::vector<Position> positions_;
   std::vector<NodeIndex> original_indices_;
+  std::size_t receiver_count_ = positions_.size();
   double range_m_;
   Random shadowing_;
   std::map<Cell, std::vector<NodeIndex>> cells_;

@@ -199,6 +199,10 @@ void Medium::import_signal(const Signal& signal) {
   state_->radios[signal.sender]->get_transceiver().schedule_signal(signal);
 }
 
+bool Medium::try_import_interference(const Signal& signal) {
+  return state_->environment.channel.try_add_interferer(signal, get_time());
+}
+
 void Medium::add_partition(std::span<const NodeIndex> nodes) {
   state_->environment.channel.get_topology().add_partition(nodes);
 }

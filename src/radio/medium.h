@@ -89,6 +89,9 @@ class Medium {
   /// Transmits a signal of another medium, without counting or tapping it. Its sender is powered
   /// off here, it starts after get_time(), and its bytes stay valid until its end.
   void import_signal(const Signal& signal);
+  /// Replaces import_signal(), without events or bytes, if no receiver here can lock on to the
+  /// signal. Otherwise returns false. No fault may be applied before the signal's start.
+  [[nodiscard]] bool try_import_interference(const Signal& signal);
 
   // ---- Faults ----
 

@@ -18,7 +18,8 @@ float to_snr_db(float power) { return kDbPerNaturalLog * std::log(power); }
 
 PowerCache::PowerCache(const LinkTable& table)
     : table_(table), filters_(table.get_node_count()), entries_(kEntryCount) {
-  run_in_parallel(filters_.size(), [this](NodeIndex receiver) { rebuild_filter(receiver); });
+  run_in_parallel(table.get_receiver_count(),
+                  [this](NodeIndex receiver) { rebuild_filter(receiver); });
 }
 
 void PowerCache::handle_move(NodeIndex node) {

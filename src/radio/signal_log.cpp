@@ -8,10 +8,10 @@ SignalLog::SignalLog(Topology& topology, const InterferenceSet& interference, Du
       max_airtime_(max_airtime),
       radius_m_(topology.get_link_table().get_max_distance_m(kInterferenceSnrDb)) {}
 
-void SignalLog::add_signal(const Signal& signal) {
+void SignalLog::add_signal(const Signal& signal, MediumTime now) {
   Entries& entries = channels_[signal.channel];
   if (entries.size() == entries.capacity()) {
-    const MediumTime expiry_time = signal.start_time - max_airtime_;
+    const MediumTime expiry_time = now - max_airtime_;
     entries.erase(entries.begin(),
                   std::ranges::upper_bound(entries, expiry_time, {}, &Entry::end_time));
   }
@@ -22,14 +22,15 @@ void SignalLog::add_signal(const Signal& signal) {
       next, {signal.start_time, signal.end_time, position, signal.sender, signal.attenuation_db});
 }
 
-void SignalLog::truncate_signal(const Signal& signal, MediumTime end_time) {
-  Entries& entries = channels_[signal.channel];
-  for (Entry& entry : entries) {
-    if (entry.sender == signal.sender && entry.start_time == signal.start_time) {
-      entry.end_time = end_time;
-    }
+void SignalLog::truncate_signal(NodeIndex sender, MediumTime end_time) {
+  for (Entries& entries : channels_) {
+    const auto entry = std::ranges::find_if(entries, [&](const Entry& candidate) {
+      return candidate.sender == sender && candidate.end_time > end_time;
+    });
+    if (entry == entries.end()) continue;
+    entry->end_time = end_time;
+    std::ranges::stable_sort(entries, {}, &Entry::end_time);
   }
-  std::ranges::stable_sort(entries, {}, &Entry::end_time);
 }
 
 float SignalLog::measure_power(NodeIndex receiver, std::uint8_t channel, MediumTime now) {

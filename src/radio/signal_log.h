@@ -15,8 +15,9 @@ class SignalLog {
   /// No query reaches further than `max_airtime` into the past.
   SignalLog(Topology& topology, const InterferenceSet& interference, Duration max_airtime);
 
-  void add_signal(const Signal& signal);
-  void truncate_signal(const Signal& signal, MediumTime end_time);
+  /// `signal` starts at the present time `now`, or later.
+  void add_signal(const Signal& signal, MediumTime now);
+  void truncate_signal(NodeIndex sender, MediumTime end_time);
 
   /// Returns the total power at `receiver` at the present time `now`.
   float measure_power(NodeIndex receiver, std::uint8_t channel, MediumTime now);

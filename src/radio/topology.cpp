@@ -63,6 +63,7 @@ void Topology::rebuild_links(NodeIndex sender) {
   std::vector<PowerLink>& links = links_[sender];
   links.clear();
   for (const Link& link : table_.find_links(sender, kLockSnrDb)) {
+    if (link.receiver >= table_.get_receiver_count()) break;
     if (is_cut(sender, link.receiver)) {
       cut_senders_.insert(sender);
     } else {

@@ -128,7 +128,7 @@ void Transceiver::record_signal() {
 
 void Transceiver::reset_state() {
   transmit_time_ = get_transmit_time();
-  if (is_on_air()) environment_.channel.truncate_signal(signal_, environment_.now);
+  environment_.channel.truncate_signal(node_, environment_.now);
   signal_ = prepared_signal_ = {};
   attenuation_db_ = 0;
   deadlines_.fill(kMaxTime);

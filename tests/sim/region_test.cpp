@@ -35,7 +35,8 @@ constexpr std::string_view kPassiveScenario = R"(
     { at_s = 1, action = "steal", nodes = { near = [1200, 200], count = 4 } },
     { at_s = 2, action = "restart", nodes = { fraction = 0.2, seed = 1 } }])";
 
-constexpr SimulationOptions kDivided{.max_thread_count = 1, .min_divided_node_count = 0};
+constexpr SimulationOptions kDivided{
+    .max_thread_count = 1, .min_divided_node_count = 0, .region_node_count = 20};
 
 // NOLINTNEXTLINE(bugprone-exception-escape): raised inside the constructor of a null JSON value.
 struct Trace {
@@ -44,7 +45,9 @@ struct Trace {
 };
 
 Trace record_trace(std::string_view scenario, std::size_t thread_count) {
-  SimulatedMesh mesh(scenario, {.max_thread_count = thread_count, .min_divided_node_count = 0});
+  SimulatedMesh mesh(
+      scenario,
+      {.max_thread_count = thread_count, .min_divided_node_count = 0, .region_node_count = 20});
   Trace trace;
   mesh.simulation.add_tap([&](const radio::Transmission& frame) {
     trace.frames.emplace_back(frame.start_time, frame.sender,
@@ -102,7 +105,7 @@ TEST(RegionTest, EachRegionHasEverySignalThatReachesItsNodes) {
     for (const NodeIndex node : move.nodes) links.move_node(node, move.destination);
   }
   std::vector<int> owner_counts(links.get_node_count());
-  for (const RegionLayout& layout : divide_field(run->get_field(), run->get_moves())) {
+  for (const RegionLayout& layout : divide_field(run->get_field(), run->get_moves(), 4)) {
     EXPECT_LT(layout.nodes.size(), links.get_node_count());
     const radio::LinkTable local_links = links.select_nodes(layout.nodes);
     for (LocalIndex receiver = 0; receiver < layout.own_count; ++receiver) {

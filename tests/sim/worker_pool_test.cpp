@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "harness/sim/task_partition.h"
+
 namespace fieldmesh::harness {
 namespace {
 
@@ -61,6 +63,20 @@ TEST(ThreadGovernorTest, RarelyExceedsTheFreeCoresAndRecovers) {
     EXPECT_GE(std::ranges::count(counts, free_core_count), 970);
     EXPECT_EQ(run_governor(governor, 4, 70).back(), 4U);
   }
+}
+
+TEST(ThreadGovernorTest, KeepsManyThreadsThatEachLoseAFewPercent) {
+  ThreadGovernor governor(32);
+  EXPECT_THAT(run_governor(governor, 31, 100), testing::Each(32U));
+}
+
+TEST(TaskPartitionTest, MinimizesTheHighestCostOfARange) {
+  const std::vector<double> costs{1, 1, 1, 9, 2, 3, 4, 1};
+  EXPECT_THAT(partition_tasks(costs, 1), testing::ElementsAre(0, 8));
+  EXPECT_THAT(partition_tasks(costs, 2), testing::ElementsAre(0, 4, 8));
+  EXPECT_EQ(find_max_range_cost(costs, partition_tasks(costs, 3)), 10);
+  EXPECT_EQ(find_max_range_cost(costs, partition_tasks(costs, 6)), 9);
+  EXPECT_EQ(partition_tasks(std::vector<double>(3), 2).back(), 3U);
 }
 
 }  // namespace

@@ -5,9 +5,6 @@
 namespace fieldmesh::harness {
 namespace {
 
-/// A region publishes its clock this often per lookahead, so that its neighbours resume early.
-constexpr int kStepsPerLookahead = 6;
-
 /// False for calls, announcements and link acknowledgements, which are most of all frames.
 bool needs_audit(ByteView bytes) {
   if (FrameType{bytes[0]} == FrameType::kPreamble) return false;
@@ -23,8 +20,8 @@ Region::Region(World& world, const radio::LinkTable& links, const radio::MediumO
       is_whole_field_(layout_.own_count == links.get_node_count()),
       mirrors_(layout_.own_count),
       is_mirrored_(layout_.own_count),
-      lookahead_(world.run.get_scenario().mesh.profile.turnaround),
-      medium_(links.select_nodes(layout_.nodes), options, *this),
+      step_duration_(world.run.get_scenario().mesh.profile.turnaround),
+      medium_(links.select_nodes(layout_.nodes, layout_.own_count), options, *this),
       audit_tap_([&world](const radio::Transmission& transmission) {
         world.audit.check_transmission(world.start_time + transmission.start_time, transmission);
         world.adversary.record_transmission(transmission);
@@ -70,19 +67,19 @@ void Region::start_batch() {
 }
 
 TaskStatus Region::advance_towards(ScenarioTime limit) {
-  for (TaskStatus status = TaskStatus::kBlocked;; status = TaskStatus::kAdvanced) {
-    const ScenarioTime clock = clock_;
-    ScenarioTime next_clock = limit + 1us;
-    if (!sources_.empty())
-      next_clock = std::min(next_clock, clock + lookahead_ / kStepsPerLookahead);
-    for (const Region* source : sources_)
-      next_clock = std::min(next_clock, source->clock_.load() + lookahead_);
-    if (next_clock <= clock) return status;
-    import_signals();
-    run_traffic(next_clock - 1us);
-    clock_.store(next_clock, std::memory_order_release);
-    if (next_clock > limit) return TaskStatus::kFinished;
+  ScenarioTime next_clock = limit + 1us;
+  if (!neighbors_.empty()) {
+    const ScenarioTime clock = clock_.load(std::memory_order_relaxed);
+    const ScenarioTime step_start = clock - (clock - world_.start_time) % step_duration_;
+    for (const Region* neighbor : neighbors_) {
+      if (neighbor->clock_.load() < step_start) return TaskStatus::kBlocked;
+    }
+    next_clock = std::min(next_clock, step_start + step_duration_);
+    import_signals(next_clock - world_.start_time);
   }
+  run_traffic(next_clock - 1us);
+  clock_.store(next_clock, std::memory_order_release);
+  return next_clock > limit ? TaskStatus::kFinished : TaskStatus::kAdvanced;
 }
 
 void Region::run_traffic(ScenarioTime limit) {
@@ -127,39 +124,55 @@ void Region::run_earliest_timer() {
 }
 
 void Region::subscribe_to_signals(Region& source) {
+  SignalQueue* queue = nullptr;
   for (auto node = static_cast<LocalIndex>(layout_.own_count); node < layout_.nodes.size();
        ++node) {
     const auto entry = source.local_indices_.find(layout_.nodes[node]);
     if (entry == source.local_indices_.end() || entry->second >= source.layout_.own_count) continue;
-    source.mirrors_[entry->second].push_back({this, node});
+    if (queue == nullptr)
+      queue = import_queues_.emplace_back(std::make_unique<SignalQueue>()).get();
+    source.mirrors_[entry->second].push_back({this, queue, node});
     source.is_mirrored_[entry->second] = true;
-    if (sources_.empty() || sources_.back() != &source) sources_.push_back(&source);
   }
+  if (queue == nullptr) return;
+  add_neighbor(source);
+  source.add_neighbor(*this);  // It must not overwrite a bucket that this region has yet to read.
+}
+
+void Region::add_neighbor(const Region& neighbor) {
+  if (std::ranges::count(neighbors_, &neighbor) == 0) neighbors_.push_back(&neighbor);
 }
 
 void Region::export_signal(radio::Signal signal) {
-  for (const auto& [region, node] : mirrors_[signal.sender]) {
-    signal.sender = node;
-    region->inbox_.add_signal(signal);
+  const std::int64_t step_index = signal.start_time / step_duration_;
+  for (const Mirror& mirror : mirrors_[signal.sender]) {
+    signal.sender = mirror.node;
+    mirror.queue->add_signal(step_index, signal);
   }
 }
 
-/// A signal replaces its sender's prepared one, so it waits until the time of its preparation.
-void Region::import_signals() {
-  inbox_.take_signals(medium_.get_time() + lookahead_, [this](const OwnedSignal& owned) {
-    radio::Signal signal = owned.signal;
-    HaloFrames& frames = halo_frames_[signal.sender - layout_.own_count];
-    FrameBuffer& frame = frames.buffers[frames.count++ % frames.buffers.size()];
-    frame.assign(owned.bytes);
-    signal.frame.bytes = frame;
-    medium_.import_signal(signal);
-  });
+void Region::import_signals(radio::MediumTime end_time) {
+  const radio::MediumTime begin_time = std::exchange(imported_until_, end_time);
+  const std::int64_t step_index = (end_time - 1us) / step_duration_;
+  for (const auto& queue : import_queues_) queue->prefetch_bucket(step_index);
+  for (const auto& queue : import_queues_) queue->prefetch_signals(step_index);
+  for (const auto& queue : import_queues_) {
+    queue->visit_signals(step_index, [&](radio::Signal signal) {
+      if (signal.start_time < begin_time || signal.start_time >= end_time) return;
+      if (medium_.try_import_interference(signal)) return;
+      HaloFrames& frames = halo_frames_[signal.sender - layout_.own_count];
+      FrameBuffer& frame = frames.buffers[frames.count++ % frames.buffers.size()];
+      frame.assign(signal.frame.bytes);
+      signal.frame.bytes = frame;
+      medium_.import_signal(signal);
+    });
+  }
 }
 
 void Region::power_off_radio(LocalIndex node) {
   medium_.power_off(node);
   for (const Mirror& mirror : mirrors_[node]) {
-    mirror.region->import_signals();
+    mirror.queue->cancel_signals(mirror.node);
     mirror.region->medium_.power_off(mirror.node);
   }
 }

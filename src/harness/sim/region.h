@@ -1,8 +1,8 @@
 // A part of the field with its own medium and event queues, which one thread runs at a time.
 //
-// A radio prepares each frame one turnaround before it starts. A region may therefore run up to
-// that far ahead of the regions whose signals reach it: conservative parallel simulation, in which
-// each region publishes its clock instead of sending null messages.
+// A radio prepares each frame one turnaround before it starts. A region may therefore run a step of
+// that duration once its neighbours have ended the previous step: conservative parallel simulation,
+// in which each region publishes its clock instead of sending null messages.
 #pragma once
 
 #include <deque>
@@ -16,7 +16,7 @@
 #include "harness/sim/region_layout.h"
 #include "harness/sim/report_log.h"
 #include "harness/sim/scheduler.h"
-#include "harness/sim/signal_inbox.h"
+#include "harness/sim/signal_queue.h"
 #include "harness/sim/sparse_array.h"
 #include "harness/sim/timer_tree.h"
 #include "harness/sim/worker_pool.h"
@@ -60,7 +60,7 @@ class Region final : private radio::MediumListener {
 
   /// Creates and boots the region's own nodes, and enters each in `field_nodes` at its NodeIndex.
   void create_nodes(std::span<SimulatedNode*> field_nodes);
-  /// Runs the events up to and including `limit`, as far as the other regions' clocks allow.
+  /// Runs one step of the events up to and including `limit`, if the neighbours' clocks allow it.
   TaskStatus advance_towards(ScenarioTime limit);
   std::span<const NodeIndex> get_own_nodes() const {
     return std::span(layout_.nodes).first(layout_.own_count);
@@ -90,6 +90,7 @@ class Region final : private radio::MediumListener {
   /// A node in the halo of another region.
   struct Mirror {
     Region* region;
+    SignalQueue* queue;
     LocalIndex node;
   };
 
@@ -108,7 +109,9 @@ class Region final : private radio::MediumListener {
 
   void report_transmission(const radio::Transmission& transmission, const radio::Tap& tap);
   void export_signal(radio::Signal signal);
-  void import_signals();
+  void add_neighbor(const Region& neighbor);
+  /// Imports the signals of the present step that start before `end_time`.
+  void import_signals(radio::MediumTime end_time);
   void run_traffic(ScenarioTime limit);
   void run_events(ScenarioTime limit);
   void run_earliest_timer();
@@ -120,9 +123,12 @@ class Region final : private radio::MediumListener {
   std::unordered_map<NodeIndex, LocalIndex> local_indices_;
   std::vector<std::vector<Mirror>> mirrors_;  // Of each own node.
   std::vector<bool> is_mirrored_;             // The same, small enough to stay in the cache.
-  /// The regions whose signals reach this one.
-  std::vector<const Region*> sources_;
-  const Duration lookahead_;
+  /// The regions whose signals reach this one, or that its signals reach.
+  std::vector<const Region*> neighbors_;
+  /// One for each region whose signals reach this one.
+  std::vector<std::unique_ptr<SignalQueue>> import_queues_;
+  /// One turnaround. Steps are aligned to MediumTime 0.
+  const Duration step_duration_;
   radio::Medium medium_;
   radio::Tap audit_tap_;
   HostCrypto host_crypto_;
@@ -139,8 +145,9 @@ class Region final : private radio::MediumListener {
   std::unique_ptr<ReportLog> reports_ = std::make_unique<ReportLog>();
   std::unique_ptr<ReportLog> previous_reports_ = std::make_unique<ReportLog>();
   std::vector<HaloFrames> halo_frames_;
+  /// Every signal that starts before this time has been imported.
+  radio::MediumTime imported_until_{};
 
-  SignalInbox inbox_;
   /// The region has run every event before this time, and exported their signals.
   alignas(kCacheLineBytes) std::atomic<ScenarioTime> clock_;
 };

@@ -10,12 +10,25 @@ namespace {
 
 constexpr double kRowHeightInRanges = 2;
 
-std::size_t find_nearest_pump_index(const Field& field, NodeIndex node) {
-  const std::vector<NodeIndex>& pumps = field.get_pumps();
-  const auto nearest = std::ranges::min_element(pumps, {}, [&](NodeIndex pump) {
-    return get_squared_distance(field.get_node(node).position, field.get_node(pump).position);
-  });
-  return nearest - pumps.begin();
+/// Bisects `nodes` recursively across their longer extent, among `region_count` regions.
+void assign_owners(const Field& field, std::span<NodeIndex> nodes, std::size_t first_region,
+                   std::size_t region_count, std::span<std::size_t> owners) {
+  if (region_count == 1 || nodes.empty()) {
+    for (const NodeIndex node : nodes) owners[node] = first_region;
+    return;
+  }
+  const auto get_x = [&](NodeIndex node) { return field.get_node(node).position.x_m; };
+  const auto get_y = [&](NodeIndex node) { return field.get_node(node).position.y_m; };
+  const auto [left, right] = std::ranges::minmax(nodes, {}, get_x);
+  const auto [bottom, top] = std::ranges::minmax(nodes, {}, get_y);
+  const bool is_wide = get_x(right) - get_x(left) > get_y(top) - get_y(bottom);
+  std::ranges::stable_sort(nodes, {},
+                           [&](NodeIndex node) { return is_wide ? get_x(node) : get_y(node); });
+  const std::size_t lower_region_count = region_count / 2;
+  const std::size_t lower_node_count = nodes.size() * lower_region_count / region_count;
+  assign_owners(field, nodes.first(lower_node_count), first_region, lower_region_count, owners);
+  assign_owners(field, nodes.subspan(lower_node_count), first_region + lower_region_count,
+                region_count - lower_region_count, owners);
 }
 
 /// Returns the regions, other than its own, in which a signal of `sender` has any effect.
@@ -65,12 +78,14 @@ RegionLayout select_whole_field(const Field& field) {
   return layout;
 }
 
-std::vector<RegionLayout> divide_field(const Field& field, std::span<const Move> moves) {
+std::vector<RegionLayout> divide_field(const Field& field, std::span<const Move> moves,
+                                       std::size_t region_count) {
   const std::vector<NodeIndex> nodes = list_nodes_by_position(field);
-  std::vector<RegionLayout> layouts(field.get_pumps().size());
+  std::vector<RegionLayout> layouts(region_count);
   std::vector<std::size_t> owners(nodes.size());
+  std::vector<NodeIndex> bisected_nodes = nodes;
+  assign_owners(field, bisected_nodes, 0, region_count, owners);
   for (const NodeIndex node : nodes) {
-    owners[node] = find_nearest_pump_index(field, node);
     layouts[owners[node]].nodes.push_back(node);
     ++layouts[owners[node]].own_count;
   }

@@ -16,9 +16,10 @@ struct RegionLayout {
 /// Returns one region with every node, in the field's order.
 RegionLayout select_whole_field(const Field& field);
 
-/// Returns the nodes around each pump, in an order that keeps neighbours close in memory. Traffic
-/// flows towards the pumps, so few frames cross the borders. The halos stay complete after any of
-/// `moves`.
-std::vector<RegionLayout> divide_field(const Field& field, std::span<const Move> moves);
+/// Returns `region_count` rectangles of about equal node counts, or one per node if there are fewer
+/// nodes. Consecutive regions, and consecutive nodes of a region, are close to each other. The
+/// halos stay complete after any of `moves`.
+std::vector<RegionLayout> divide_field(const Field& field, std::span<const Move> moves,
+                                       std::size_t region_count);
 
 }  // namespace fieldmesh::harness

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kBatchDuration = 8ms;
 /// An attacker learns of a frame from the recording only after its batch.
 constexpr Duration kAttackBatchDuration = 2ms;
+/// Enough to balance the most threads.
+constexpr std::size_t kMaxRegionCount = 8 * WorkerPool::kMaxThreadCount;
 
 void apply_step_to_node(const Step& step, SimulatedNode& node) {
   switch (step.action) {
@@ -42,10 +44,11 @@ void apply_step_to_node(const Step& step, SimulatedNode& node) {
 Regions create_regions(World& world, NeighborNetwork* neighbor_network,
                        const SimulationOptions& options) {
   const Field& field = world.run.get_field();
-  const bool is_divided =
-      field.get_node_count() >= options.min_divided_node_count && field.get_pumps().size() > 1;
+  const bool is_divided = field.get_node_count() >= options.min_divided_node_count;
+  const std::size_t region_count = std::clamp<std::size_t>(
+      field.get_node_count() / options.region_node_count, 1, kMaxRegionCount);
   Regions regions;
-  for (RegionLayout& layout : is_divided ? divide_field(field, world.run.get_moves())
+  for (RegionLayout& layout : is_divided ? divide_field(field, world.run.get_moves(), region_count)
                                          : std::vector{select_whole_field(field)}) {
     if (neighbor_network != nullptr) neighbor_network->extend_halo(layout);
     regions.push_back(std::make_unique<Region>(
@@ -184,33 +187,22 @@ void Simulation::run_batch() {
 
 TaskStatus Simulation::resume_task(std::size_t task_index) {
   const std::size_t report_task_index = regions_.size();
-  if (task_index == report_task_index) {
-    deliver_previous_reports();
-    return TaskStatus::kFinished;
-  }
+  if (task_index == report_task_index) return deliver_previous_reports();
   if (attacked_regions_.contains(regions_[task_index].get()) &&
       !workers_.is_finished(report_task_index))
     return TaskStatus::kBlocked;
   return regions_[task_index]->advance_towards(now_);
 }
 
-void Simulation::deliver_previous_reports() {
-  world_.adversary.synchronize_replicas();
-  merged_reports_.clear();
-  for (const auto& region : regions_) {
-    const ReportLog& reports = region->get_previous_reports();
-    std::ranges::copy(reports.get_entries(), std::back_inserter(merged_reports_));
-    region->get_world().nonce_audit.check_seals(reports.get_seals());
-  }
-  for (const ReportLog::Entry& entry : merged_reports_) __builtin_prefetch(entry.report);
-  std::ranges::stable_sort(merged_reports_, {}, &ReportLog::Entry::time);
-  for (const ReportLog::Entry& entry : merged_reports_) entry.run_report();
-  for (const auto& region : regions_) region->get_previous_reports().clear_entries();
+TaskStatus Simulation::deliver_previous_reports() {
+  if (report_merger_.is_idle()) world_.adversary.synchronize_replicas();
+  report_merger_.deliver_part(regions_);
+  return report_merger_.is_idle() ? TaskStatus::kFinished : TaskStatus::kAdvanced;
 }
 
 void Simulation::deliver_reports() {
   for (const auto& region : regions_) region->start_batch();
-  deliver_previous_reports();
+  while (deliver_previous_reports() != TaskStatus::kFinished) continue;
 }
 
 void Simulation::visit_regions(const RegionFunction& function) {

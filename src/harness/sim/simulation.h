@@ -7,6 +7,7 @@
 #include "harness/sim/lockout_poller.h"
 #include "harness/sim/measurement_recorder.h"
 #include "harness/sim/neighbor_network.h"
+#include "harness/sim/report_merger.h"
 #include "harness/sim/worker_pool.h"
 #include "host/parallel.h"
 
@@ -16,6 +17,8 @@ struct SimulationOptions {
   std::size_t max_thread_count = count_available_cores();
   /// A smaller field is one region, because it has too few events in a window to share them.
   std::size_t min_divided_node_count = 5000;
+  /// Smaller regions balance the threads better, but more of their signals cross a border.
+  std::size_t region_node_count = 800;
 };
 
 /// Faults on nodes and on the medium may be applied between calls of the run methods. The checkers
@@ -60,7 +63,8 @@ class Simulation {
   /// Runs the regions up to `now_`, and meanwhile delivers the reports of the previous batch.
   void run_batch();
   TaskStatus resume_task(std::size_t task_index);
-  void deliver_previous_reports();
+  /// Delivers a few, so that the regions of the same thread do not delay their neighbours.
+  TaskStatus deliver_previous_reports();
   void deliver_reports();
   /// Calls `function` for every region of the first network, on all threads.
   void visit_regions(const RegionFunction& function);
@@ -81,8 +85,7 @@ class Simulation {
                                 std::bind_front(&Simulation::visit_regions, this)};
   /// The time that every region has reached, or is running to.
   alignas(kCacheLineBytes) ScenarioTime now_;
-  /// Reused by every deliver_previous_reports().
-  alignas(kCacheLineBytes) std::vector<ReportLog::Entry> merged_reports_;
+  alignas(kCacheLineBytes) ReportMerger report_merger_{};
   WorkerPool workers_;
 };
 

@@ -17,7 +17,8 @@ class ThreadGovernor {
   /// Takes the mean number of cores that the process used during one sample, and returns the thread
   /// count for the next. Attempts to add a thread back off exponentially while they fail.
   std::size_t update_thread_count(double used_core_count) {
-    if (used_core_count < static_cast<double>(thread_count_) - kCoreTolerance) {
+    const auto core_count = static_cast<double>(thread_count_);
+    if (used_core_count < core_count - std::max(kCoreTolerance, kShareTolerance * core_count)) {
       thread_count_ = std::max<std::size_t>(thread_count_ - 1, 1);
       remaining_backoff_ = backoff_ = std::min(2 * backoff_, kMaxBackoff);
     } else if (remaining_backoff_ > 0) {
@@ -32,6 +33,8 @@ class ThreadGovernor {
  private:
   /// A thread that shares its core loses at least half of it.
   static constexpr double kCoreTolerance = 0.4;
+  /// A hypervisor takes a few percent from all cores alike, which fewer threads do not avoid.
+  static constexpr double kShareTolerance = 0.07;
   static constexpr unsigned kMaxBackoff = 64;
 
   void add_thread() { thread_count_ = std::min(thread_count_ + 1, max_thread_count_); }

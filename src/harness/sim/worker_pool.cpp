@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "harness/sim/task_partition.h"
+
 namespace fieldmesh::harness {
 namespace {
 
@@ -10,13 +12,18 @@ constexpr Duration kSampleInterval = 50ms;
 /// A worker that has seen no task for this long sleeps between its polls.
 constexpr Duration kIdleTimeout = 100ms;
 constexpr Duration kIdlePollInterval = 5ms;
-/// After this many polls of its own tasks without progress, a thread tries those of the others.
-constexpr unsigned kPollsPerSteal = 64;
+/// After this many polls without progress, a thread lets another one on its core run.
+constexpr unsigned kPollsPerYield = 256;
+/// The weight of the earlier samples in a task's cost.
+constexpr double kCostDecay = 0.7;
+/// Tasks move to other threads only if that lowers the highest cost of a thread by this factor.
+constexpr double kMinBalancingGain = 1.03;
 
-/// Leaves the execution units to the core's other hardware thread.
-void pause_cpu() {
+void wait_after_poll(unsigned poll_count) {
+  if (poll_count % kPollsPerYield == 0) return std::this_thread::yield();
 #ifdef __x86_64__
-  for (int count = 0; count < 4; ++count) __builtin_ia32_pause();
+  // Leaves the execution units to the core's other hardware thread.
+  for (int count = 0; count < 2; ++count) __builtin_ia32_pause();
 #endif
 }
 
@@ -24,108 +31,106 @@ void pause_cpu() {
 
 WorkerPool::WorkerPool(std::size_t task_count, std::size_t max_thread_count)
     : tasks_(task_count),
-      thread_count_(
-          std::clamp<std::size_t>(std::min(max_thread_count, task_count), 1, kMaxThreadCount)),
-      governor_(thread_count_) {
-  for (std::size_t index = 1; index < thread_count_; ++index) {
-    workers_.emplace_back(
+      workers_(std::clamp<std::size_t>(std::min(max_thread_count, task_count), 1, kMaxThreadCount)),
+      task_costs_(task_count),
+      governor_(workers_.size()) {
+  for (std::size_t index = 0; index <= workers_.size(); ++index)
+    boundaries_.push_back(index * task_count / workers_.size());
+  for (std::size_t index = 1; index < workers_.size(); ++index) {
+    threads_.emplace_back(
         [this, index](const std::stop_token& token) { run_worker(token, index); });
   }
 }
 
 void WorkerPool::run_tasks(const TaskFunction& resume_task) {
   resume_task_ = &resume_task;
-  has_failed_ = false;
-  unfinished_count_ = tasks_.size();
-  // is_finished() must be false for all tasks before a worker can start one.
+  ++run_count_;
+  const std::span<Worker> workers = std::span(workers_).first(boundaries_.size() - 1).subspan(1);
+  for (Worker& worker : workers) worker.has_work.store(true, std::memory_order_release);
+  run_own_tasks(0);
+  for (const Worker& worker : workers) {
+    for (unsigned poll_count = 1; worker.has_work; ++poll_count) wait_after_poll(poll_count);
+  }
+  if (!threads_.empty()) update_assignment();
+  if (!has_failed_.exchange(false)) return;
+  std::exception_ptr first_exception;
   for (Task& task : tasks_) {
-    task.exception = nullptr;
-    task.state.store(TaskState::kRunning, std::memory_order_relaxed);
+    const std::exception_ptr exception = std::exchange(task.exception, nullptr);
+    if (!first_exception) first_exception = exception;
   }
-  for (Task& task : tasks_) task.state.store(TaskState::kSuspended, std::memory_order_release);
-  run_until_finished(0);
-  if (!workers_.empty()) update_thread_count();
-  for (const Task& task : tasks_) {
-    if (task.exception) std::rethrow_exception(task.exception);
-  }
+  std::rethrow_exception(first_exception);
 }
 
 void WorkerPool::run_worker(const std::stop_token& stop_token, std::size_t thread_index) {
+  Worker& worker = workers_[thread_index];
   HostClock::time_point idle_since = HostClock::now();
-  while (!stop_token.stop_requested()) {
-    const bool is_enabled = thread_index < thread_count_;
-    if (is_enabled && unfinished_count_ > 0) {
-      run_until_finished(thread_index);
+  for (unsigned poll_count = 1; !stop_token.stop_requested(); ++poll_count) {
+    if (worker.has_work) {
+      run_own_tasks(thread_index);
+      worker.has_work.store(false, std::memory_order_release);
       idle_since = HostClock::now();
-    } else if (is_enabled && HostClock::now() - idle_since < kIdleTimeout) {
-      std::this_thread::yield();
+    } else if (worker.is_enabled && HostClock::now() - idle_since < kIdleTimeout) {
+      wait_after_poll(poll_count);
     } else {
       std::this_thread::sleep_for(kIdlePollInterval);
     }
   }
 }
 
-/// A thread prefers an equal range of the tasks, so that its cache holds their data. Two threads
-/// share a task at the border of their ranges.
-void WorkerPool::run_until_finished(std::size_t thread_index) {
+void WorkerPool::run_own_tasks(std::size_t thread_index) {
+  const std::size_t begin = boundaries_[thread_index];
+  const std::size_t end = boundaries_[thread_index + 1];
   unsigned poll_count = 0;
-  while (unfinished_count_ > 0) {
-    const std::size_t thread_count = thread_count_;
-    if (thread_index >= thread_count) return;
-    const std::size_t begin = thread_index * tasks_.size() / thread_count;
-    const std::size_t end = ((thread_index + 1) * tasks_.size() + thread_count - 1) / thread_count;
-    if (try_resume_tasks(begin, end)) {
-      poll_count = 0;
-    } else if (++poll_count % kPollsPerSteal != 0) {
-      pause_cpu();
-    } else if (!try_steal_task(end, begin + tasks_.size())) {
-      std::this_thread::yield();
+  for (std::size_t unfinished_count = end - begin; unfinished_count > 0;) {
+    bool has_advanced = false;
+    HostClock::time_point start_time = HostClock::now();
+    for (std::size_t index = begin; index < end; ++index) {
+      if (is_finished(index)) continue;
+      const TaskStatus status = resume_task(index);
+      if (status == TaskStatus::kBlocked) continue;
+      has_advanced = true;
+      const HostClock::time_point end_time = HostClock::now();
+      tasks_[index].busy_time += end_time - std::exchange(start_time, end_time);
+      if (status != TaskStatus::kFinished) continue;
+      tasks_[index].finished_run_count.store(run_count_, std::memory_order_release);
+      --unfinished_count;
     }
+    if (!has_advanced) wait_after_poll(++poll_count);
   }
 }
 
-bool WorkerPool::try_resume_tasks(std::size_t begin, std::size_t end) {
-  bool has_advanced = false;
-  for (std::size_t index = begin; index < end; ++index) has_advanced |= try_resume_task(index);
-  return has_advanced;
-}
-
-bool WorkerPool::try_steal_task(std::size_t begin, std::size_t end) {
-  for (std::size_t index = begin; index < end; ++index) {
-    if (try_resume_task(index % tasks_.size())) return true;
-  }
-  return false;
-}
-
-bool WorkerPool::try_resume_task(std::size_t task_index) {
-  Task& task = tasks_[task_index];
-  TaskState state = task.state;
-  if (state != TaskState::kSuspended ||
-      !task.state.compare_exchange_strong(state, TaskState::kRunning)) {
-    return false;
-  }
-  TaskStatus status = TaskStatus::kFinished;
+TaskStatus WorkerPool::resume_task(std::size_t task_index) {
   try {
-    status = (*resume_task_)(task_index);
+    const TaskStatus status = (*resume_task_)(task_index);
+    return status == TaskStatus::kBlocked && has_failed_ ? TaskStatus::kFinished : status;
   } catch (...) {
-    task.exception = std::current_exception();
+    tasks_[task_index].exception = std::current_exception();
     has_failed_ = true;
+    return TaskStatus::kFinished;
   }
-  const bool has_ended =
-      status == TaskStatus::kFinished || (status == TaskStatus::kBlocked && has_failed_);
-  task.state.store(has_ended ? TaskState::kFinished : TaskState::kSuspended,
-                   std::memory_order_release);
-  if (has_ended) --unfinished_count_;
-  return status != TaskStatus::kBlocked;
 }
 
-void WorkerPool::update_thread_count() {
+void WorkerPool::update_assignment() {
   const HostClock::time_point now = HostClock::now();
   if (now - sampled_at_ < kSampleInterval) return;
   const std::chrono::duration<double> elapsed = now - std::exchange(sampled_at_, now);
   const std::clock_t cpu_time = std::clock();
   const auto cpu_ticks = static_cast<double>(cpu_time - std::exchange(sampled_cpu_time_, cpu_time));
-  thread_count_ = governor_.update_thread_count(cpu_ticks / CLOCKS_PER_SEC / elapsed.count());
+  const std::size_t thread_count =
+      governor_.update_thread_count(cpu_ticks / CLOCKS_PER_SEC / elapsed.count());
+  for (std::size_t index = 0; index < workers_.size(); ++index)
+    workers_[index].is_enabled = index < thread_count;
+
+  for (std::size_t index = 0; index < tasks_.size(); ++index) {
+    task_costs_[index] =
+        kCostDecay * task_costs_[index] + std::exchange(tasks_[index].busy_time, {}) / elapsed;
+  }
+  std::vector<std::size_t> boundaries = partition_tasks(task_costs_, thread_count);
+  if (boundaries.size() != boundaries_.size() ||
+      kMinBalancingGain * find_max_range_cost(task_costs_, boundaries) <
+          find_max_range_cost(task_costs_, boundaries_)) {
+    boundaries_ = std::move(boundaries);
+  }
 }
 
 }  // namespace fieldmesh::harness

@@ -1,5 +1,8 @@
 // Runs tasks that wait for each other every few microseconds, which is less than a thread takes to
 // wake up. Workers therefore poll, and the pool uses only as many as have a core to themselves.
+//
+// Each thread runs a range of the tasks, and the ranges follow the tasks' measured costs. No thread
+// steals: moving a task's data to another core's cache takes longer than the wait that it saves.
 #pragma once
 
 #include <atomic>
@@ -22,7 +25,7 @@ enum class TaskStatus : std::uint8_t {
 
 class WorkerPool {
  public:
-  /// Runs a task until it would have to wait. Calls for one task never overlap.
+  /// Runs a short part of a task. Calls for one task never overlap.
   using TaskFunction = std::function<TaskStatus(std::size_t task_index)>;
 
   static constexpr std::size_t kMaxThreadCount = 32;
@@ -35,36 +38,44 @@ class WorkerPool {
   void run_tasks(const TaskFunction& resume_task);
   /// For a task that waits for another one to finish.
   bool is_finished(std::size_t task_index) const {
-    return tasks_[task_index].state == TaskState::kFinished;
+    return tasks_[task_index].finished_run_count == run_count_;
   }
 
  private:
   using HostClock = std::chrono::steady_clock;
 
-  enum class TaskState : std::uint8_t { kFinished, kSuspended, kRunning };
-
   struct alignas(kCacheLineBytes) Task {
-    std::atomic<TaskState> state = TaskState::kFinished;
+    std::atomic<std::uint64_t> finished_run_count = 0;
+    /// Since the last sample.
+    HostClock::duration busy_time{};
     std::exception_ptr exception;
   };
 
+  struct alignas(kCacheLineBytes) Worker {
+    std::atomic<bool> is_enabled = true;
+    /// Set by run_tasks(), and cleared by the worker when its tasks have finished.
+    std::atomic<bool> has_work = false;
+  };
+
   void run_worker(const std::stop_token& stop_token, std::size_t thread_index);
-  void run_until_finished(std::size_t thread_index);
-  /// Each returns true if a task has advanced.
-  bool try_resume_tasks(std::size_t begin, std::size_t end);
-  bool try_steal_task(std::size_t begin, std::size_t end);
-  bool try_resume_task(std::size_t task_index);
-  void update_thread_count();
+  void run_own_tasks(std::size_t thread_index);
+  TaskStatus resume_task(std::size_t task_index);
+  void update_assignment();
 
   std::vector<Task> tasks_;
+  /// By thread index. The caller of run_tasks() has index 0.
+  std::vector<Worker> workers_;
+  /// Smoothed over several samples.
+  std::vector<double> task_costs_;
+  /// Of the ranges of tasks of the enabled threads.
+  std::vector<std::size_t> boundaries_;
   const TaskFunction* resume_task_ = nullptr;
+  std::uint64_t run_count_ = 0;
   std::atomic<bool> has_failed_ = false;
-  std::atomic<std::size_t> thread_count_;
-  alignas(kCacheLineBytes) std::atomic<std::size_t> unfinished_count_ = 0;
-  alignas(kCacheLineBytes) ThreadGovernor governor_;
+  ThreadGovernor governor_;
   HostClock::time_point sampled_at_ = HostClock::now();
   std::clock_t sampled_cpu_time_ = std::clock();
-  std::vector<std::jthread> workers_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace fieldmesh::harness
