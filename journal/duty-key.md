@@ -24,3 +24,23 @@ union of all sets of N ids has no bound.
 The last row is the one to build. Two more things are needed for it. The fast path needs a token chain for each duty key, because a later
 token of the root's chain reveals all earlier ones; so nodes must hold the delegation, with its anchor, before the night. And a duty order
 cannot name a [final key](final-key.md), because its signer would know that key. Four bits of an order's flags are free for the signer.
+## The design
+
+One duty key is in force at a time, with at most 25 ids. [docs/duty-key.md](../docs/duty-key.md) has the rules.
+
+- **The state gains a third part:** the key's serial, and either its set of at most N ids or the mark *closed*. The union of two sets is closed if it exceeds N, and a
+  higher serial replaces everything. That is a join-semilattice, so the mesh converges without the root. Unlike in the last row above, the digest covers the ids until the key is
+  closed. With only a count, two sides that have revoked different ids would share a key, and `lockout` could never say "Yes".
+- **A node refuses more than the digest covers:** every id that it has ever applied. The order that closes the key is stored as *evidence*, with a flag outside
+  the signature, and revokes nobody. Without the flag, compaction changes the sequence of the log, and a restart would apply another N ids. A receiver takes a flagged
+  order only once it has the ids that make it exceed the limit. So a node with an empty disk copies its neighbour's set, which removes the exception in that row.
+- **Duty orders are ordinary orders** with no ids and rotation count 0, whose words are read separately. The flood, the catch-up, the store and the floor needed no new case.
+- **The duty key's tokens are the last 64 indexes** of the 16-bit range, so wake frames keep their format.
+- **"No pump":** a node knows no roles of distant ids, so the delegation lists the pumps and the highest id that was issued.
+
+| Rejected | Why |
+| --- | --- |
+| Each duty order carries the controller's certificate | One id per order, a second signature check at each node, and 4 MB of certificates beside the key for 40,000 devices |
+| After a cancellation, take duty orders only from a neighbour's catch-up | One insider then uses the cancelled key. |
+| Keep the ids in the digest after a cancellation | A node that has missed both cannot tell an order from before the cancellation from a later one. Only the root can, so it takes the ids over first. |
+| Count duty ids in the floor's buckets | No neighbour supplies a corrupt order of a cancelled key, so the node would never hold a key again. |

@@ -1,7 +1,5 @@
 #include "authority/authority.h"
 
-#include <sodium.h>
-
 #include "authority/order_compaction.h"
 #include "core/wire/codec.h"
 
@@ -13,33 +11,18 @@ constexpr std::string_view kInitialEpochKeyLabel = "fieldmesh initial epoch key:
 constexpr std::string_view kDeviceKeyLabel = "fieldmesh device key:";
 constexpr std::string_view kTokenChainLabel = "fieldmesh token chain end:";
 
-Secret<64> derive_signing_key(Crypto& crypto, const RootSecret& root_secret) {
-  const Secret<32> seed = crypto.compute_prf(root_secret, {to_bytes(kSigningSeedLabel)});
-  RootPublicKey root_key;
-  Secret<64> signing_key;
-  crypto_sign_seed_keypair(root_key.data(), signing_key.data(), seed.data());
-  return signing_key;
-}
-
-RootPublicKey extract_root_key(const Secret<64>& signing_key) {
-  RootPublicKey root_key;
-  crypto_sign_ed25519_sk_to_pk(root_key.data(), signing_key.data());
-  return root_key;
-}
-
 }  // namespace
 
 Authority::Authority(Entropy& entropy) : Authority(entropy.generate_array<RootSecret>(), {}) {}
 
 Authority::Authority(const RootSecret& root_secret, OrderLedger ledger)
     : root_secret_(root_secret),
-      signing_key_(derive_signing_key(crypto_, root_secret)),
-      root_key_(extract_root_key(signing_key_)),
+      signing_key_(crypto_.compute_prf(root_secret, {to_bytes(kSigningSeedLabel)})),
       initial_epoch_key_(take_prefix<SymmetricKey>(
           crypto_.compute_prf(root_secret, {to_bytes(kInitialEpochKeyLabel)}))),
-      token_chain_(root_key_, take_prefix<TokenChain::SecretValue>(
-                                  crypto_.compute_prf(root_secret, {to_bytes(kTokenChainLabel)}))),
-      final_key_issuer_(crypto_, root_secret, signing_key_),
+      token_chain_(get_root_key(), take_prefix<TokenChain::SecretValue>(crypto_.compute_prf(
+                                       root_secret, {to_bytes(kTokenChainLabel)}))),
+      final_key_issuer_(crypto_, root_secret, signing_key_.get_private_key()),
       ledger_(std::move(ledger)) {}
 
 Identity Authority::issue_identity(Entropy& entropy, NodeId id, Role role, NodeId pump_id) const {
@@ -108,11 +91,15 @@ Result<std::vector<SignedOrder>> Authority::sign_cumulative_orders(
   std::vector<SignedOrder> orders;
   const AssignmentRecord& assignments = ledger_.get_assignments();
   FIELDMESH_TRY(check_order_size(assignments.table, assignments.standbys, assignments.order_ids));
+  const auto append_delegation = [&] {
+    if (ledger_.get_duty().state.get_serial() != 0) orders.push_back(sign_current_delegation());
+    return std::move(orders);
+  };
   if (ledger_.get_revoked_ids().size() <= kMaxOrderIdCount) {
     FIELDMESH_TRY_ASSIGN(orders.emplace_back(), sign_cumulative_rotation(rotation_count));
     if (!ledger_.fits_in_one_order())
       orders.push_back(sign_order(assignments.order_ids, assignments));
-    return orders;
+    return append_delegation();
   }
   for (const LiveOrder& live_order : ledger_.get_live_orders()) {
     // A live order that was recovered from overlapping orders may exceed kMaxOrderIdCount.
@@ -125,28 +112,27 @@ Result<std::vector<SignedOrder>> Authority::sign_cumulative_orders(
   }
   FIELDMESH_TRY(ledger_.record_rotation(rotation_count.value_or(ledger_.get_rotation_count() + 1)));
   orders.push_back(sign_order(assignments.order_ids, assignments));
-  return orders;
+  return append_delegation();
+}
+
+Result<SignedOrder> Authority::sign_delegation(const Delegation& delegation,
+                                               const NodeIdSet& pump_ids) {
+  FIELDMESH_TRY(ledger_.record_delegation(delegation, pump_ids));
+  return sign_current_delegation();
 }
 
 SignedUpdate Authority::sign_update(UpdateManifest manifest, ByteVector content) const {
   manifest.content_bytes = static_cast<std::uint32_t>(content.size());
   split_content(content, manifest.serial, manifest.first_hash);
-  manifest.signature = sign_message(build_signed_message(manifest));
+  manifest.signature = signing_key_.sign_message(build_signed_message(manifest));
   return {manifest, std::move(content)};
-}
-
-Signature Authority::sign_message(ByteView message) const {
-  Signature signature;
-  crypto_sign_detached(signature.data(), nullptr, message.data(), message.size(),
-                       signing_key_.data());
-  return signature;
 }
 
 Identity Authority::certify_public_key(const PublicKey& public_key, const Site& site) const {
   Certificate certificate{.id = site.id, .role = site.role, .public_key = public_key};
-  certificate.signature = sign_message(build_signed_message(certificate));
+  certificate.signature = signing_key_.sign_message(build_signed_message(certificate));
   return {.certificate = certificate,
-          .root_key = root_key_,
+          .root_key = get_root_key(),
           .initial_epoch_key = initial_epoch_key_,
           .pump_id = site.pump_id,
           .token_anchor = token_chain_.compute_token(0),
@@ -164,24 +150,35 @@ PrivateKey Authority::derive_private_key(NodeId id) const {
 }
 
 SignedOrder Authority::sign_order(const NodeIdSet& ids, const AssignmentRecord& assignments) const {
-  SignedOrder order{.ids = {ids.begin(), ids.end()},
-                    .rotation_count = ledger_.get_rotation_count()};
+  const std::vector<NodeId> id_list(ids.begin(), ids.end());
   const std::vector<std::uint32_t> table_words =
       encode_table_words(assignments.table, assignments.standbys);
-  OrderContents contents{.rotation_count = order.rotation_count,
-                         .ids = order.ids,
-                         .table_version = assignments.version,
-                         .table_words = table_words};
+  OrderContents contents{
+      .ids = id_list, .table_version = assignments.version, .table_words = table_words};
   const std::vector<std::uint32_t> history_words = assignments.history.encode_words();
   if (assignments.version != 0 &&
       contents.get_word_count() + history_words.size() <= OrderLayout::kMaxWordCount) {
     contents.history_words = history_words;
   }
+  ByteVector packed_words;
+  pack_order_contents(contents, packed_words);
+  return sign_contents(contents);
+}
+
+SignedOrder Authority::sign_current_delegation() const {
+  const ByteVector words = ledger_.get_duty().encode_words();
+  return sign_contents({.kind = OrderKind::kDelegation,
+                        .duty_serial = ledger_.get_duty().state.get_serial(),
+                        .duty_words = words});
+}
+
+SignedOrder Authority::sign_contents(OrderContents contents) const {
+  contents.rotation_count = ledger_.get_rotation_count();
+  SignedOrder order{.ids = {contents.ids.begin(), contents.ids.end()},
+                    .rotation_count = contents.rotation_count};
   if (const auto token_index = ledger_.get_order_token_index()) {
     contents.token = token_chain_.compute_token(*token_index);
   }
-  ByteVector packed_words;
-  pack_order_contents(contents, packed_words);
   std::vector<KeySeal> seals;
   if (final_key_issuer_.has_pumps()) {
     const FinalKey final_key = derive_final_key();
@@ -190,7 +187,7 @@ SignedOrder Authority::sign_order(const NodeIdSet& ids, const AssignmentRecord& 
     contents.seals = seals;
   }
   order.bytes.resize(contents.get_layout().get_total_size());
-  encode_order(crypto_, *this, contents, order.bytes);
+  encode_order(crypto_, signing_key_, contents, order.bytes);
   return order;
 }
 

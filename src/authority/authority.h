@@ -6,6 +6,7 @@
 
 #include "authority/final_key_issuer.h"
 #include "authority/order_ledger.h"
+#include "authority/signing_key.h"
 #include "authority/token_chain.h"
 #include "core/epoch/order.h"
 #include "core/identity/identity.h"
@@ -28,7 +29,7 @@ struct SignedOrder {
 
 /// All output is a deterministic function of the root secret and the sequence of calls. The const
 /// methods may run concurrently.
-class Authority final : private RootSigner {
+class Authority {
  public:
   /// Creates a new network.
   explicit Authority(Entropy& entropy);
@@ -36,7 +37,7 @@ class Authority final : private RootSigner {
 
   const RootSecret& get_root_secret() const { return root_secret_; }
 
-  const RootPublicKey& get_root_key() const { return root_key_; }
+  const RootPublicKey& get_root_key() const { return signing_key_.get_public_key(); }
   const OrderLedger& get_ledger() const { return ledger_; }
 
   /// Draws the device's private key from `entropy`. `pump_id` is kNoNode for a pump.
@@ -54,6 +55,8 @@ class Authority final : private RootSigner {
   void set_pump_sites(std::span<const Site> sites);
   /// Returns the final key of the ledger's state.
   FinalKey derive_final_key() const { return final_key_issuer_.derive_key(crypto_, ledger_); }
+  /// See OrderLedger::merge_order().
+  void merge_order(const OrderHead& head, ByteView order) { ledger_.merge_order(head, order); }
 
   /// `ids` may be unsorted, repeated or already revoked. Refuses to exceed kMaxRevokedCount.
   [[nodiscard]] Result<SignedOrder> sign_revocation(std::span<const NodeId> ids);
@@ -72,23 +75,28 @@ class Authority final : private RootSigner {
       std::optional<std::uint32_t> rotation_count = {});
   /// As sign_cumulative_rotation(), followed by the assignment table if that order lacks it. If one
   /// order cannot list every id, signs every live order again, and then a rotation with the table.
+  /// The last delegation follows, if there is one.
   [[nodiscard]] Result<std::vector<SignedOrder>> sign_cumulative_orders(
       std::optional<std::uint32_t> rotation_count = {});
+  /// Replaces the duty key. An empty `delegation` only cancels it.
+  [[nodiscard]] Result<SignedOrder> sign_delegation(const Delegation& delegation,
+                                                    const NodeIdSet& pump_ids = {});
 
   /// Fills in the size, the hash and the signature of `manifest`. No ledger records it.
   SignedUpdate sign_update(UpdateManifest manifest, ByteVector content) const;
 
  private:
-  Signature sign_message(ByteView message) const override;
   Identity certify_public_key(const PublicKey& public_key, const Site& site) const;
   Identity certify_private_key(const PrivateKey& private_key, const Site& site) const;
   PrivateKey derive_private_key(NodeId id) const;
   SignedOrder sign_order(const NodeIdSet& ids, const AssignmentRecord& assignments = {}) const;
+  SignedOrder sign_current_delegation() const;
+  /// Adds the rotation count, the token and the final key to `contents`.
+  SignedOrder sign_contents(OrderContents contents) const;
 
   mutable HostCrypto crypto_;
   RootSecret root_secret_;
-  Secret<64> signing_key_;
-  RootPublicKey root_key_;
+  SigningKey signing_key_;
   SymmetricKey initial_epoch_key_;
   TokenChain token_chain_;
   FinalKeyIssuer final_key_issuer_;

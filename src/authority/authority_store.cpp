@@ -84,6 +84,8 @@ std::string format_state(const AuthorityState& state) {
     document["live_order_bytes"].push_back(order.is_withdrawn ? 0 : order.stored_bytes);
   }
   document["assignments"] = encode_record(state.ledger.get_assignments());
+  if (state.ledger.get_duty().state.get_serial() != 0)
+    document["duty_key"] = encode_duty_record(state.ledger.get_duty());
   document["sites"] = state.sites;
   document["retired_keys"] = encode_retired_keys(state.retired_keys);
   document["revoked_by_replacement"] = state.revoked_by_replacement;
@@ -121,9 +123,11 @@ AuthorityState convert_state(Json& document) {
     state.ledger = OrderLedger(document.at("rotation_count"), document.at("live_orders"));
     return state;
   }
-  state.ledger = OrderLedger(document.at("rotation_count"), document.at("live_orders"),
-                             document.at("token_index"), convert_record(document.at("assignments")),
-                             document.value("live_order_bytes", std::vector<std::size_t>{}));
+  state.ledger = OrderLedger(
+      document.at("rotation_count"), document.at("live_orders"), document.at("token_index"),
+      convert_record(document.at("assignments")),
+      document.value("live_order_bytes", std::vector<std::size_t>{}),
+      document.contains("duty_key") ? parse_duty_record(document.at("duty_key")) : DutyRecord{});
   state.retired_keys = parse_retired_keys(document.value("retired_keys", Json::array()));
   state.revoked_by_replacement = document.value("revoked_by_replacement", NodeIdSet{});
   state.spare_records = parse_spare_records(document.value("spare_records", Json::array()));
@@ -142,6 +146,21 @@ AuthorityState convert_state(Json& document) {
   state.is_restored =
       document.value("restored", state.ledger.get_assignments().skipped_version_count != 0);
   return state;
+}
+
+/// A delegation protects the pumps that it lists, and every higher id than its last.
+Result<> check_pumps_protected(const AuthorityState& state) {
+  const DutyRecord& duty = state.ledger.get_duty();
+  for (const Site& site : state.sites) {
+    if (site.role != Role::kPump || !duty.can_revoke_id(site.id) ||
+        state.ledger.get_revoked_ids().contains(site.id))
+      continue;
+    return make_input_error(
+        "the duty key could revoke the new pump {}; give it an id above {}, or first run "
+        "`fieldmesh authority cancel-duty-key` and submit that order",
+        site.id, duty.state.get_delegation().last_id);
+  }
+  return {};
 }
 
 }  // namespace
@@ -269,6 +288,7 @@ Result<> AuthorityStore::change_passphrase(const RootSecret& secret, std::string
 }
 
 Result<> AuthorityStore::save_state() {
+  FIELDMESH_TRY(check_pumps_protected(state_));
   if (read_file(path_).value_or("") != format_state(state_))
     state_.changed_at = get_calendar_time();
   return write_file_atomically(path_, format_state(state_), {.mode = kSecretFileMode});

@@ -16,7 +16,8 @@ constexpr std::string_view kFinalKeyLabel = "fieldmesh final key:";
 
 /// Returns the state digest of a node that has received every order of `ledger`.
 StateDigest compute_ledger_digest(Crypto& crypto, const OrderLedger& ledger) {
-  RevocationState state{.rotation_count = ledger.get_rotation_count()};
+  RevocationState state{.rotation_count = ledger.get_rotation_count(),
+                        .duty = ledger.get_duty().state.compute_summary(crypto)};
   const AssignmentRecord& record = ledger.get_assignments();
   state.assignments.add_table(
       {record.version,

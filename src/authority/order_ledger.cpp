@@ -21,12 +21,6 @@ constexpr int kRestoreSkipCount = 4;
 /// The number of consecutive replacements with moves that can be withdrawn.
 constexpr std::size_t kMaxPreviousTableCount = 4;
 
-/// Rotations and assignment tables share the epochs that the revoked ids leave.
-std::uint32_t get_max_rotation_count(std::uint32_t table_version) {
-  return kMaxEpoch - kMaxRevokedCount -
-         static_cast<std::uint32_t>(table_version * AssignmentState::kMaxTableCount);
-}
-
 bool has_common_id(const NodeIdSet& left, const NodeIdSet& right) {
   if (left.size() > right.size()) return has_common_id(right, left);
   return std::ranges::any_of(left, [&](NodeId id) { return right.contains(id); });
@@ -58,10 +52,11 @@ Result<> check_order_size(const AssignmentMap& table, const StandbyMap& standbys
 
 OrderLedger::OrderLedger(std::uint32_t rotation_count, const std::vector<NodeIdSet>& live_orders,
                          std::uint16_t token_index, AssignmentRecord assignments,
-                         const std::vector<std::size_t>& stored_bytes)
+                         const std::vector<std::size_t>& stored_bytes, DutyRecord duty)
     : rotation_count_(rotation_count),
       token_index_(token_index),
-      assignments_(std::move(assignments)) {
+      assignments_(std::move(assignments)),
+      duty_(std::move(duty)) {
   for (const NodeIdSet& ids : live_orders) {
     revoked_ids_.insert(ids.begin(), ids.end());
     const std::size_t index = live_orders_.size();
@@ -83,6 +78,13 @@ std::size_t OrderLedger::count_table_bytes() const {
                          OrderLayout::kMaxHeaderBytes, OrderLayout::kMaxExtensionBytes));
 }
 
+/// Rotations, assignment tables and duty keys share the epochs that the revoked ids leave.
+std::uint32_t OrderLedger::get_max_rotation_count(std::uint32_t table_version) const {
+  return kMaxEpoch - std::uint32_t{kMaxRevokedCount} -
+         static_cast<std::uint32_t>(table_version * AssignmentState::kMaxTableCount) -
+         std::uint32_t{duty_.state.get_serial()} * DutyState::kEpochsPerSerial;
+}
+
 std::size_t OrderLedger::count_remaining_ids() const {
   const std::size_t capacity =
       std::min(kMaxRevokedCount,
@@ -97,7 +99,7 @@ Epoch OrderLedger::get_epoch() const {
   AssignmentState assignments;
   assignments.add_table({.version = assignments_.version});
   return Epoch{rotation_count_ + static_cast<std::uint32_t>(revoked_ids_.size()) +
-               assignments.get_epoch_increment()};
+               assignments.get_epoch_increment() + duty_.state.get_epoch_increment()};
 }
 
 Result<NodeIdSet> OrderLedger::record_revocation(const NodeIdSet& ids) {
@@ -257,6 +259,25 @@ Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
   return {};
 }
 
+Result<> OrderLedger::record_delegation(const Delegation& delegation, const NodeIdSet& pump_ids) {
+  if (delegation.id_limit > kMaxDutyIdCount) {
+    return make_input_error("the limit of a duty key is {}, and must be at most {}",
+                            delegation.id_limit, kMaxDutyIdCount);
+  }
+  // A key is issued only if its cancellation remains possible.
+  const std::uint32_t serial_count = delegation.id_limit != 0 ? 2 : 1;
+  const std::uint32_t serial = duty_.state.get_serial();
+  if (serial + serial_count > UINT16_MAX ||
+      rotation_count_ + serial_count * DutyState::kEpochsPerSerial >
+          get_max_rotation_count(assignments_.version)) {
+    return make_input_error("duty key serial {} exceeds the range of epochs", serial + 1);
+  }
+  duty_.state.add_delegation(static_cast<std::uint16_t>(serial + 1), delegation);
+  duty_.pump_ids = pump_ids;
+  advance_token_index();
+  return {};
+}
+
 bool OrderLedger::fits_in_one_order() const {
   if (assignments_.version == 0) return revoked_ids_.size() <= kMaxOrderIdCount;
   return revoked_ids_.size() <= OrderLayout::kMaxSingleChunkIdCount &&
@@ -274,13 +295,13 @@ Result<> OrderLedger::record_cumulative_order() {
 }
 
 std::optional<std::uint16_t> OrderLedger::get_order_token_index() const {
-  if (token_index_ == 0 || token_index_ == kMaxTokenIndex) return std::nullopt;
+  if (token_index_ == 0 || token_index_ >= kDutyAnchorIndex) return std::nullopt;
   return token_index_;
 }
 
 void OrderLedger::advance_token_index() {
   token_index_ =
-      static_cast<std::uint16_t>(std::min<int>(token_index_ + kTokenIndexStep, kMaxTokenIndex));
+      static_cast<std::uint16_t>(std::min<int>(token_index_ + kTokenIndexStep, kDutyAnchorIndex));
 }
 
 void OrderLedger::record_restore() {
@@ -288,6 +309,8 @@ void OrderLedger::record_restore() {
 }
 
 void OrderLedger::merge_order(const OrderHead& head, ByteView order) {
+  duty_.merge_order(head, order);
+  if (head.kind == OrderKind::kDuty) return;  // Its ids need an order of the root.
   const StoredOrder stored(head, order);
   const std::vector<NodeId> id_list = list_order_ids(stored);
   NodeIdSet ids(id_list.begin(), id_list.end());

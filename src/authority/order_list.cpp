@@ -2,6 +2,7 @@
 
 #include "host/credential.h"
 #include "host/json_document.h"
+#include "host/order_ids.h"
 
 namespace fieldmesh {
 namespace {
@@ -15,6 +16,68 @@ struct OrderList {
 
 OrderList convert_order_list(nlohmann::ordered_json& document) {
   return {document.at("orders"), document.value("heard_ids", NodeIdSet{})};
+}
+
+struct VerifiedList {
+  std::multimap<AssignmentTableId, ByteVector> root_orders;  // The table in force comes last.
+  std::vector<ByteVector> duty_orders;
+  NodeRecords records;
+};
+
+void merge_order(OrderLedger& ledger, ByteView order) {
+  ledger.merge_order(parse_order(order).value(), order);
+}
+
+/// Adds `order` to `list`, whose root orders are complete. Returns why a node would refuse it.
+std::optional<OrderError> add_duty_order(VerifiedList& list, const ByteVector& order) {
+  HostCrypto crypto;
+  const OrderHead head = parse_order(order).value();
+  const std::vector<NodeId> ids = list_order_ids({head, order});
+  std::optional<OrderError> error;
+  for (const auto& [table_id, bytes] : list.root_orders) {
+    const OrderHead root_head = parse_order(bytes).value();
+    if (root_head.duty_serial != head.duty_serial) continue;
+    const Delegation delegation = parse_delegation(root_head.duty_words);
+    error = OrderError::kBadSignature;
+    if (!verify_order_head(crypto, delegation.public_key, head)) continue;
+    if (!are_ids_delegated({root_head, bytes}, head.duty_words)) return OrderError::kIdNotDelegated;
+    list.records.duty_ids.insert(ids.begin(), ids.end());
+    if (list.records.duty_ids.size() > delegation.id_limit) return OrderError::kDutyLimitExceeded;
+    list.duty_orders.push_back(order);
+    return std::nullopt;
+  }
+  if (!error) list.records.unverified_duty_ids.insert(ids.begin(), ids.end());
+  return error;
+}
+
+Result<VerifiedList> load_verified_list(const std::filesystem::path& path,
+                                        const RootPublicKey& root_key) {
+  FIELDMESH_TRY_ASSIGN(const OrderList file,
+                       load_document(path, kOrderListFormat, convert_order_list));
+  const auto make_order_error = [&path](OrderError error) {
+    return make_input_error("{}: {}", path.native(), describe_order_error(error));
+  };
+  HostCrypto crypto;
+  VerifiedList list{.records = {.heard_ids = file.heard_ids}};
+  std::vector<ByteVector> duty_orders;
+  for (const std::string& line : file.lines) {
+    FIELDMESH_TRY_ASSIGN(
+        ByteVector order,
+        add_context(path.native(), parse_credential(CredentialKind::kOrder, line)));
+    if (const auto head = parse_order(order); head && head->kind == OrderKind::kDuty) {
+      duty_orders.push_back(std::move(order));
+      continue;
+    }
+    const auto head = verify_order(crypto, root_key, order);
+    if (!head) return make_order_error(head.error());
+    const std::vector<NodeId> ids = list_order_ids({*head, order});
+    list.records.revoked_ids.insert(ids.begin(), ids.end());
+    list.root_orders.emplace(head->table_id, std::move(order));
+  }
+  for (const ByteVector& order : duty_orders) {
+    if (const auto error = add_duty_order(list, order)) return make_order_error(*error);
+  }
+  return list;
 }
 
 }  // namespace
@@ -31,26 +94,20 @@ nlohmann::ordered_json encode_order_list(const std::vector<ByteVector>& orders,
 }
 
 Result<NodeRecords> adopt_order_list(const std::filesystem::path& path, AuthorityState& state) {
-  FIELDMESH_TRY_ASSIGN(const OrderList list,
-                       load_document(path, kOrderListFormat, convert_order_list));
-  HostCrypto crypto;
-  std::multimap<AssignmentTableId, ByteVector> orders;  // The table in force comes last.
-  for (const std::string& line : list.lines) {
-    FIELDMESH_TRY_ASSIGN(
-        ByteVector order,
-        add_context(path.native(), parse_credential(CredentialKind::kOrder, line)));
-    const auto head = verify_order(crypto, state.root_key, order);
-    if (!head) return make_input_error("{}: {}", path.native(), describe_order_error(head.error()));
-    orders.emplace(head->table_id, std::move(order));
+  FIELDMESH_TRY_ASSIGN(const VerifiedList list, load_verified_list(path, state.root_key));
+  if (!list.root_orders.empty()) state.ledger.drop_diverged_table(list.root_orders.rbegin()->first);
+  for (const auto& [table_id, order] : list.root_orders) merge_order(state.ledger, order);
+  for (const ByteVector& order : list.duty_orders) merge_order(state.ledger, order);
+  return list.records;
+}
+
+Result<NodeRecords> adopt_duty_orders(const std::filesystem::path& path, AuthorityState& state) {
+  FIELDMESH_TRY_ASSIGN(const VerifiedList list, load_verified_list(path, state.root_key));
+  for (const auto& [table_id, order] : list.root_orders) {
+    if (parse_order(order)->kind == OrderKind::kDelegation) merge_order(state.ledger, order);
   }
-  if (!orders.empty()) state.ledger.drop_diverged_table(orders.rbegin()->first);
-  OrderLedger node_ledger;
-  for (const auto& [table_id, order] : orders) {
-    const OrderHead head = parse_order(order).value();
-    state.ledger.merge_order(head, order);
-    node_ledger.merge_order(head, order);
-  }
-  return NodeRecords{node_ledger.get_revoked_ids(), list.heard_ids};
+  for (const ByteVector& order : list.duty_orders) merge_order(state.ledger, order);
+  return list.records;
 }
 
 }  // namespace fieldmesh

@@ -13,10 +13,18 @@ nlohmann::ordered_json encode_order_list(const std::vector<ByteVector>& orders,
 struct NodeRecords {
   NodeIdSet revoked_ids;
   NodeIdSet heard_ids;
+  /// The ids that the node's duty key has revoked there.
+  NodeIdSet duty_ids;
+  /// Those of earlier duty keys. The node no longer has the delegations that verify them.
+  NodeIdSet unverified_duty_ids;
 };
 
-/// Adds the orders of the list at `path` to `state`. Fails unless its root key has signed each.
+/// Adds the orders of the list at `path` to `state`. Fails unless its root key has signed each, or
+/// a duty key within its delegation.
 [[nodiscard]] Result<NodeRecords> adopt_order_list(const std::filesystem::path& path,
                                                    AuthorityState& state);
+/// The same, but adds only the delegations and the duty orders.
+[[nodiscard]] Result<NodeRecords> adopt_duty_orders(const std::filesystem::path& path,
+                                                    AuthorityState& state);
 
 }  // namespace fieldmesh

@@ -36,6 +36,23 @@ struct WithdrawOptions {
   std::vector<std::string> ids;
 };
 
+/// Returns a line of print_state(), or nothing before the first delegation.
+std::string describe_duty_key(const AuthorityState& state) {
+  const DutyRecord& duty = state.ledger.get_duty();
+  const std::uint16_t serial = duty.state.get_serial();
+  if (serial == 0) return "";
+  constexpr std::string_view kLabel = "\n  duty key:       ";
+  if (!duty.state.is_in_force(serial))
+    return fmt::format("{}{}", kLabel, duty.state.is_closed() ? "closed" : "cancelled");
+  const auto newer_count = std::ranges::count_if(state.sites, [&duty](const Site& site) {
+    return site.role == Role::kController && !duty.can_revoke_id(site.id);
+  });
+  return fmt::format(
+      "{}serial {}, limit {}, {} known to be used{}", kLabel, serial,
+      duty.state.get_delegation().id_limit, duty.state.get_ids().size(),
+      newer_count == 0 ? "" : fmt::format("; cannot revoke {} newer controller(s)", newer_count));
+}
+
 void print_state(Output& output, std::string_view heading, const AuthorityState& state) {
   const OrderLedger& ledger = state.ledger;
   const std::string root_key = encode_hex(state.root_key);
@@ -52,6 +69,9 @@ void print_state(Output& output, std::string_view heading, const AuthorityState&
        {"remaining_id_count", ledger.count_remaining_ids()},
        {"assignments", encode_assignments(ledger.get_assignments().table)},
        {"rotation_count", ledger.get_rotation_count()},
+       {"duty_key", ledger.get_duty().state.get_serial() == 0
+                        ? nlohmann::ordered_json()
+                        : encode_duty_record(ledger.get_duty())},
        {"epoch", ledger.get_epoch()}},
       fmt::format("{}\n"
                   "  root key:       {}\n"
@@ -64,7 +84,7 @@ void print_state(Output& output, std::string_view heading, const AuthorityState&
                   heading, root_key, state.sites.size(), ledger.get_revoked_ids().size(),
                   ledger.count_remaining_ids(), ledger.get_rotation_count(),
                   to_underlying(ledger.get_epoch()), changed_at.value_or("unknown")) +
-          moves);
+          describe_duty_key(state) + moves);
 }
 
 void warn_if_restored(const AuthorityState& state) {
@@ -227,6 +247,7 @@ Result<> run_recover(const RecoverOptions& options, Output& output) {
     FIELDMESH_TRY(adopt_site_records(options.site_list_file, state));
   }
   std::vector<NodeId> unsubmitted_ids;
+  std::vector<NodeId> duty_ids;
   if (!options.order_list_file.empty()) {
     FIELDMESH_TRY_ASSIGN(const NodeRecords node, adopt_order_list(options.order_list_file, state));
     FIELDMESH_TRY(check_ids_recorded(node.heard_ids, state));
@@ -234,6 +255,8 @@ Result<> run_recover(const RecoverOptions& options, Output& output) {
     for (const NodeId id : node.revoked_ids) state.revoked_by_replacement.erase(id);
     std::ranges::set_difference(state.ledger.get_revoked_ids(), node.revoked_ids,
                                 std::back_inserter(unsubmitted_ids));
+    std::ranges::set_difference(node.duty_ids, state.ledger.get_revoked_ids(),
+                                std::back_inserter(duty_ids));
   }
   const std::string changes = describe_recovery(backup, state);
   std::cerr << changes;
@@ -252,6 +275,11 @@ Result<> run_recover(const RecoverOptions& options, Output& output) {
         "WARNING: the node has no order that revokes id {}. Repeat `fieldmesh {}` and submit the "
         "order, or withdraw the id.\n",
         id, format_revoking_command(registry, id));
+  }
+  if (!duty_ids.empty()) {
+    std::cerr << fmt::format(
+        "Note: only the duty key has revoked ids {}. Run `fieldmesh authority take-over`.\n",
+        fmt::join(duty_ids, ", "));
   }
   return {};
 }
@@ -383,6 +411,8 @@ void add_authority_commands(CLI::App& parent) {
   WithdrawOptions& withdraw_options = bind_action(withdraw, run_withdraw);
   withdraw.add_option("ids", withdraw_options.ids, "The revoked ids")->required();
   withdraw_options.authority.add_options(withdraw);
+
+  add_duty_commands(group);
 
   // Every command that uses the root key is also available under this group.
   add_provisioning_commands(group);

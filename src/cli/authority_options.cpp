@@ -100,9 +100,14 @@ Result<std::string> PassphraseSource::read_passphrase(PassphraseUse use) const {
         "a passphrase is required, but stdin is not a terminal; pass {} or set {}", option_name,
         variable_name);
   }
-  if (use == PassphraseUse::kUnlock) return read_hidden_line("Passphrase: ");
+  if (use == PassphraseUse::kUnlock) {
+    std::string prompt = fmt::format("{}: ", prompt_name);
+    prompt[0] = static_cast<char>(std::toupper(prompt[0]));
+    return read_hidden_line(prompt);
+  }
 
-  FIELDMESH_TRY_ASSIGN(std::string passphrase, read_hidden_line("New passphrase: "));
+  FIELDMESH_TRY_ASSIGN(std::string passphrase,
+                       read_hidden_line(fmt::format("New {}: ", prompt_name)));
   FIELDMESH_TRY_ASSIGN(const std::string repeated, read_hidden_line("Repeat the passphrase: "));
   if (passphrase != repeated) return make_input_error("the two passphrases differ");
   return passphrase;

@@ -13,11 +13,16 @@ enum class PassphraseUse { kUnlock, kCreate };
 struct PassphraseSource {
   const char* option_name = "--passphrase-file";
   const char* variable_name = "FIELDMESH_PASSPHRASE";
+  const char* prompt_name = "passphrase";
   std::string path;
 
   void add_option(CLI::App& command);
   [[nodiscard]] Result<std::string> read_passphrase(PassphraseUse use) const;
 };
+
+inline PassphraseSource make_duty_passphrase_source() {
+  return {"--duty-passphrase-file", "FIELDMESH_DUTY_PASSPHRASE", "passphrase of the duty key"};
+}
 
 inline constexpr std::string_view kRecoveryAdvice =
     "run `fieldmesh authority recover --sites FILE --orders FILE` with the newest sites.json of a "

@@ -8,6 +8,7 @@ namespace fieldmesh {
 void add_authority_commands(CLI::App& parent);
 void add_provisioning_commands(CLI::App& parent);
 void add_order_commands(CLI::App& parent);
+void add_duty_commands(CLI::App& group);
 void add_device_commands(CLI::App& parent);
 void add_inspect_command(CLI::App& parent);
 void add_submit_command(CLI::App& parent);

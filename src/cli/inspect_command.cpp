@@ -26,6 +26,7 @@ struct TrustAnchor {
   std::optional<RootPublicKey> root_key;
   SiteRegistry registry{{}, {}};
   std::optional<NodeIdSet> revoked_ids;
+  DutyState duty;
 };
 
 Result<TrustAnchor> load_trust_anchor(const InspectOptions& options) {
@@ -41,7 +42,7 @@ Result<TrustAnchor> load_trust_anchor(const InspectOptions& options) {
   FIELDMESH_TRY_ASSIGN(AuthorityState state,
                        load_authority_file(get_authority_file_path(directory)));
   return TrustAnchor{state.root_key, SiteRegistry(std::move(state.sites), {}),
-                     state.ledger.get_revoked_ids()};
+                     state.ledger.get_revoked_ids(), state.ledger.get_duty().state};
 }
 
 const char* describe_validity(bool is_valid) { return is_valid ? "valid" : kInvalidSignature; }
@@ -50,9 +51,20 @@ Result<> describe_order(ByteView order, const TrustAnchor& anchor, Json& json) {
   const auto head = parse_order(order);
   if (!head) return make_input_error("{}", describe_order_error(head.error()));
   HostCrypto crypto;
+  std::optional<RootPublicKey> key = anchor.root_key;
+  if (head->kind == OrderKind::kDuty) {
+    key.reset();  // Only the authority knows a duty key, and only its last.
+    if (anchor.duty.is_in_force(head->duty_serial)) key = anchor.duty.get_delegation().public_key;
+    json["signed_by_duty_key"] = head->duty_serial;
+  } else if (head->kind == OrderKind::kDelegation) {
+    const Delegation delegation = parse_delegation(head->duty_words);
+    json["delegation"] = {{"serial", head->duty_serial},
+                          {"id_limit", delegation.id_limit},
+                          {"last_id", delegation.last_id},
+                          {"pump_ids", list_protected_ids({*head, order})}};
+  }
   json["signature"] =
-      anchor.root_key ? describe_validity(verify_order(crypto, *anchor.root_key, order).has_value())
-                      : "unchecked";
+      key ? describe_validity(verify_order(crypto, *key, order).has_value()) : "unchecked";
   json["order_id"] = encode_hex(head->id);
   json["size_bytes"] = order.size();
   json["chunk_count"] = head->chunk_count;
@@ -127,11 +139,14 @@ std::string format_fields(const Json& json) {
   for (const auto& [key, value] : json.items()) {
     std::string label = key + ':';
     std::ranges::replace(label, '_', ' ');
-    lines.push_back(fmt::format("{:<16}{}", label,
+    lines.push_back(fmt::format("{:<15} {}", label,
                                 value.is_string() ? value.get<std::string>() : value.dump()));
   }
   if (json.value("signature", "") == "unchecked") {
-    lines.emplace_back("Pass --authority or --identity to verify the signature.");
+    lines.emplace_back(
+        json.contains("signed_by_duty_key")
+            ? "Only an authority whose duty key in force has this serial can verify the signature."
+            : "Pass --authority or --identity to verify the signature.");
   }
   return fmt::to_string(fmt::join(lines, "\n"));
 }

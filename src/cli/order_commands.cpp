@@ -8,7 +8,9 @@
 #include "authority/standby_rules.h"
 #include "cli/authority_options.h"
 #include "cli/commands.h"
+#include "cli/duty_revocation.h"
 #include "cli/order_report.h"
+#include "host/site_list.h"
 #include "host/table.h"
 
 namespace fieldmesh {
@@ -24,6 +26,12 @@ struct SelectionOptions {
   bool allow_unknown = false;
   bool is_dry_run = false;
   bool is_confirmed = false;
+};
+
+struct RevokeOptions : SelectionOptions {
+  std::string duty_key_file;
+  std::string site_list_file;
+  PassphraseSource duty_passphrase = make_duty_passphrase_source();
 };
 
 struct MoveOptions : SelectionOptions {
@@ -104,7 +112,31 @@ Result<> issue_order(const SelectionOptions& options, AuthorityStore& store,
   return {};
 }
 
-Result<> run_revoke(const SelectionOptions& options, Output& output) {
+Result<> revoke_with_duty_key(const RevokeOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(const DutyKeyFile file, load_duty_key_file(options.duty_key_file));
+  const bool has_sites = !options.site_list_file.empty();
+  std::vector<Site> sites;
+  if (has_sites) {
+    FIELDMESH_TRY_ASSIGN(sites, load_site_list(options.site_list_file, file.root_key));
+  }
+  const SiteRegistry registry(std::move(sites), {});
+  FIELDMESH_TRY_ASSIGN(const std::vector<DeviceSelector> selectors,
+                       collect_selectors(options, registry));
+  NodeIdSet ids;
+  for (const DeviceSelector& selector : selectors) {
+    Result<NodeId> id = resolve_selector(registry, selector, options.allow_unknown || !has_sites);
+    if (!id && !has_sites)
+      id.error().message += "; a site name needs --sites with a pump's sites.json";
+    if (!id) return tl::unexpected(id.error());
+    ids.insert(*id);
+  }
+  return issue_duty_order({options.duty_key_file, options.duty_passphrase, options.order_file,
+                           options.is_dry_run, options.is_confirmed},
+                          file, registry, ids, output);
+}
+
+Result<> run_revoke(const RevokeOptions& options, Output& output) {
+  if (!options.duty_key_file.empty()) return revoke_with_duty_key(options, output);
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   const AuthorityState& state = store.get_state();
   const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
@@ -214,11 +246,6 @@ Result<> run_rotate(const RotateOptions& options, Output& output) {
   return emit_orders(output, orders, state.ledger, options.order_file, {});
 }
 
-void add_order_file_option(CLI::App& command, std::string& order_file) {
-  command.add_option("-o,--output", order_file, "Also write the order to this new file")
-      ->type_name("FILE");
-}
-
 void add_selection_options(CLI::App& command, SelectionOptions& options) {
   command.add_option("devices", options.devices, "Ids or site names");
   command.add_option("--id", options.ids, "Ids, never read as site names");
@@ -236,10 +263,19 @@ void add_selection_options(CLI::App& command, SelectionOptions& options) {
 void add_revoke_command(CLI::App& parent) {
   CLI::App& command =
       *parent.add_subcommand("revoke", "Sign an order that revokes devices (offline)");
-  SelectionOptions& options = bind_action(command, run_revoke);
+  RevokeOptions& options = bind_action(command, run_revoke);
   add_selection_options(command, options);
   command.add_flag("--allow-unknown", options.allow_unknown,
                    "Accept ids that the authority has no record of, as after a restore");
+  CLI::Option* duty_key = command
+                              .add_option("--duty-key", options.duty_key_file,
+                                          "Sign with this duty key, without the authority")
+                              ->type_name("FILE");
+  command
+      .add_option("--sites", options.site_list_file, "With --duty-key: a pump's current sites.json")
+      ->type_name("FILE")
+      ->needs(duty_key);
+  options.duty_passphrase.add_option(command);
 }
 
 void add_move_command(CLI::App& parent) {

@@ -30,7 +30,7 @@ Result<> run_order_list(const ConnectionOptions& options, Output& output) {
 
 void add_order_list_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand(
-      "orders", "Print a running node's signed orders, for `fieldmesh authority recover`");
+      "orders", "Print a running node's signed orders, for the authority's --orders");
   add_connection_options(command, bind_action(command, run_order_list));
 }
 

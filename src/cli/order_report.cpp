@@ -9,13 +9,6 @@
 namespace fieldmesh {
 namespace {
 
-std::string name_device(const SiteRegistry& registry, NodeId id) {
-  const Site* const site = registry.find_site(id);
-  if (site == nullptr) return fmt::format("id {}, not provisioned by this authority", id);
-  const std::string text = fmt::format("{} {}", get_role_name(site->role), id);
-  return site->name.empty() ? text : fmt::format("{} at site {:?}", text, site->name);
-}
-
 std::string describe_device(const SiteRegistry& registry, const AssignmentMap& table, NodeId id) {
   const auto find_pump = [&](const Site& site) {
     return site.role == Role::kPump ? kNoNode : resolve_pump(table, site.id, site.pump_id);
@@ -80,6 +73,18 @@ std::string format_preview(const SiteRegistry& registry, const OrderLedger& ledg
 
 }  // namespace
 
+void add_order_file_option(CLI::App& command, std::string& order_file) {
+  command.add_option("-o,--output", order_file, "Also write the order to this new file")
+      ->type_name("FILE");
+}
+
+std::string name_device(const SiteRegistry& registry, NodeId id) {
+  const Site* const site = registry.find_site(id);
+  if (site == nullptr) return fmt::format("id {}, not provisioned by this authority", id);
+  const std::string text = fmt::format("{} {}", get_role_name(site->role), id);
+  return site->name.empty() ? text : fmt::format("{} at site {:?}", text, site->name);
+}
+
 std::string format_standbys(const SiteRegistry& registry, const StandbyMap& standbys) {
   std::vector<std::string> lines;
   for (const auto& [pump_id, ids] : standbys) {
@@ -131,7 +136,7 @@ Result<> confirm_order(const AuthorityState& state, const std::string& preview, 
       state.changed_at ? "were last changed at " + format_time(*state.changed_at)
                        : "have no date yet");
   if (is_confirmed) return {};
-  return request_confirmation("A submitted order cannot be withdrawn.");
+  return request_confirmation(kIrrevocableNotice);
 }
 
 Result<> check_order_file(const std::filesystem::path& order_file) {
@@ -146,16 +151,22 @@ Result<> check_order_file(const std::filesystem::path& order_file) {
   return {};
 }
 
-Result<> emit_orders(Output& output, std::span<const SignedOrder> orders, const OrderLedger& ledger,
-                     const std::filesystem::path& order_file, nlohmann::ordered_json json) {
+Result<> print_orders(Output& output, std::span<const SignedOrder> orders,
+                      const std::filesystem::path& order_file, nlohmann::ordered_json json) {
   std::vector<std::string> lines;
-  NodeIdSet listed_ids;
-  for (const SignedOrder& order : orders) {
+  for (const SignedOrder& order : orders)
     lines.push_back(format_credential(CredentialKind::kOrder, order.bytes));
-    listed_ids.insert(order.ids.begin(), order.ids.end());
-  }
   const std::string text = fmt::to_string(fmt::join(lines, "\n"));
   json["order"] = text;
+  output.print_result(json, text);
+  if (order_file.empty()) return {};
+  return write_file_atomically(order_file, text + '\n', {.overwrite = false});
+}
+
+Result<> emit_orders(Output& output, std::span<const SignedOrder> orders, const OrderLedger& ledger,
+                     const std::filesystem::path& order_file, nlohmann::ordered_json json) {
+  NodeIdSet listed_ids;
+  for (const SignedOrder& order : orders) listed_ids.insert(order.ids.begin(), order.ids.end());
   json["listed_ids"] = listed_ids;
   json["rotation_count"] = orders.back().rotation_count;
   json["epoch"] = ledger.get_epoch();
@@ -167,9 +178,7 @@ Result<> emit_orders(Output& output, std::span<const SignedOrder> orders, const 
       std::cerr << fmt::format("It consists of {} orders, one per line; submit the whole text.\n",
                                orders.size());
   }
-  output.print_result(json, text);
-  if (order_file.empty()) return {};
-  return write_file_atomically(order_file, text + '\n', {.overwrite = false});
+  return print_orders(output, orders, order_file, std::move(json));
 }
 
 }  // namespace fieldmesh

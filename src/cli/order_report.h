@@ -23,6 +23,12 @@ struct OrderPreview {
   NodeIdSet listed_ids;
 };
 
+inline constexpr std::string_view kIrrevocableNotice = "A submitted order cannot be withdrawn.";
+
+void add_order_file_option(CLI::App& command, std::string& order_file);
+
+/// Returns the role, the id and the site.
+std::string name_device(const SiteRegistry& registry, NodeId id);
 /// Returns one line for each pump.
 std::string format_standbys(const SiteRegistry& registry, const StandbyMap& standbys);
 
@@ -47,7 +53,11 @@ std::string preview_cumulative_order(const SiteRegistry& registry, const OrderLe
 [[nodiscard]] Result<> check_order_file(const std::filesystem::path& order_file);
 
 /// Prints `orders` as the only lines on stdout, or adds that text to `json`, and writes it to
-/// `order_file` unless that is empty. `ledger` includes the orders.
+/// `order_file` unless that is empty.
+[[nodiscard]] Result<> print_orders(Output& output, std::span<const SignedOrder> orders,
+                                    const std::filesystem::path& order_file,
+                                    nlohmann::ordered_json json);
+/// The same, with the state of `ledger`, which includes the orders.
 [[nodiscard]] Result<> emit_orders(Output& output, std::span<const SignedOrder> orders,
                                    const OrderLedger& ledger,
                                    const std::filesystem::path& order_file,

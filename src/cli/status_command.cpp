@@ -5,6 +5,12 @@
 namespace fieldmesh {
 namespace {
 
+std::string describe_duty_key(const client::DutyKeyStatus& key) {
+  if (key.is_closed) return "closed: it has signed past its limit, or two share a serial";
+  if (key.id_limit == 0) return "cancelled";
+  return fmt::format("serial {}, has revoked {} of {}", key.serial, key.used_count, key.id_limit);
+}
+
 std::string describe_status(const client::Status& status) {
   std::vector<std::string> lines;
   const auto add_line = [&lines](std::string_view label, const auto& value) {
@@ -26,6 +32,7 @@ std::string describe_status(const client::Status& status) {
                                     fmt::join(suspect.reporters, ", ")));
   }
   add_line("Revoked ids", status.revoked_count);
+  if (status.duty_key) add_line("Duty key", describe_duty_key(*status.duty_key));
   if (status.are_revocations_unconfirmed) {
     add_line("Witnesses", fmt::format("{} of {}; revocations unconfirmed", status.witness_count,
                                       status.required_witness_count));

@@ -250,6 +250,8 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
   for (const NodeId id : revocations.at("revoked").get<std::vector<NodeId>>())
     lockout.revoked.push_back({id, names[id]});
   std::ranges::reverse(lockout.revoked);
+  for (const NodeId id : revocations.value("unproven", std::vector<NodeId>{}))
+    lockout.unproven.push_back({id, names[id]});
   for (const NodeId id : query.required_ids) {
     if (!revoked_ids.contains(id)) lockout.required_not_revoked.push_back({id, names[id]});
   }
@@ -303,7 +305,7 @@ bool Lockout::is_complete() const {
 
 bool Lockout::is_final() const {
   return has_site_list && !is_pump_revoked && !has_dropped_devices && controller_count > 0 &&
-         replaced_not_revoked.empty() && required_not_revoked.empty() &&
+         replaced_not_revoked.empty() && required_not_revoked.empty() && unproven.empty() &&
          std::ranges::all_of(unconfirmed_pumps, is_excused) &&
          std::ranges::all_of(unconfirmed_controllers, is_excused);
 }
@@ -327,6 +329,12 @@ Verdict make_verdict(const Lockout& lockout) {
   if (!lockout.required_not_revoked.empty()) {
     return {"No", fmt::format("This pump lacks the revocation of {}. Submit its order.",
                               describe_devices(lockout.required_not_revoked))};
+  }
+  if (!lockout.unproven.empty()) {
+    return {"Unknown",
+            fmt::format("A duty key that is now cancelled or closed has revoked {}, and other "
+                        "devices may lack that order. Revoke it with the root key.",
+                        describe_devices(lockout.unproven))};
   }
   if (lockout.has_dropped_devices) {
     return {"Unknown",
@@ -465,6 +473,7 @@ Json encode_lockout(const Lockout& lockout, std::size_t max_controller_count) {
           {"spare_count", lockout.spare_count},
           {"revoked", encode_devices(lockout.revoked)},
           {"replaced_not_revoked", encode_devices(lockout.replaced_not_revoked)},
+          {"unproven", encode_devices(lockout.unproven)},
           {"unconfirmed_pumps", encode_devices(lockout.unconfirmed_pumps)},
           {"unconfirmed_controllers",
            encode_devices(lockout.unconfirmed_controllers, max_controller_count)}};

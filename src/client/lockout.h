@@ -48,6 +48,8 @@ struct Lockout {
   std::vector<NamedDevice> revoked;  // Newest first.
   /// The site list has replaced these devices, but they still get every key.
   std::vector<NamedDevice> replaced_not_revoked;
+  /// Revoked here by a duty key that is cancelled or closed. The state's key does not exclude them.
+  std::vector<NamedDevice> unproven;
   std::size_t pump_count = 0;
   std::size_t controller_count = 0;
   /// Spares that no pump has heard. They are in neither count above.

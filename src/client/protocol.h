@@ -119,6 +119,13 @@ struct RouteSuspect {
   std::vector<NodeId> reporters;
 };
 
+struct DutyKeyStatus {
+  std::uint16_t serial = 0;
+  std::uint32_t id_limit = 0;  // 0 after a cancellation.
+  std::size_t used_count = 0;
+  bool is_closed = false;
+};
+
 struct Status {
   NodeId node{};
   Role role{};
@@ -150,6 +157,7 @@ struct Status {
   std::size_t required_witness_count = 0;
   /// The pump has recognised a restore at its start.
   bool is_restored = false;
+  std::optional<DutyKeyStatus> duty_key;
 };
 
 inline constexpr std::string_view kMissingOrdersNotice =

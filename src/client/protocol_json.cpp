@@ -276,6 +276,12 @@ void to_json(Json& json, const Status& status) {
           {"last_inbox_cursor", status.last_inbox_cursor},
           {"drop_counts", status.drop_counts},
           {"storage_error", status.storage_error ? Json(*status.storage_error) : Json()}};
+  if (const auto& key = status.duty_key) {
+    json["duty_key"] = {{"serial", key->serial},
+                        {"id_limit", key->id_limit},
+                        {"used_count", key->used_count},
+                        {"closed", key->is_closed}};
+  }
 }
 
 void from_json(const Json& json, Status& status) {
@@ -308,6 +314,9 @@ void from_json(const Json& json, Status& status) {
   if (const Json& error = json.at("storage_error"); !error.is_null()) {
     status.storage_error = error.get<std::string>();
   }
+  if (const auto key = json.find("duty_key"); key != json.end())
+    status.duty_key = {key->at("serial"), key->at("id_limit"), key->at("used_count"),
+                       key->at("closed")};
 }
 
 void to_json(Json& json, const Event& event) {

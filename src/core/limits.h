@@ -48,6 +48,11 @@ inline constexpr std::size_t kMaxOrderChunkBytes = 214;
 /// The first chunk without its extension (order.h), which may take the rest of a chunk.
 inline constexpr std::size_t kMaxOrderHeadBytes = 172;
 
+/// The highest limit of a duty key. One head holds that many ids.
+inline constexpr std::size_t kMaxDutyIdCount = 25;
+/// Ids that duty keys have revoked, and the root has not: those of ten keys.
+inline constexpr std::size_t kMaxHeldDutyIdCount = 10 * kMaxDutyIdCount;
+
 // ---- Storage ----
 
 /// Orders that a node keeps as proofs of its state. Each takes 4 bytes of RAM.

@@ -1,4 +1,5 @@
 #include "daemon/methods.h"
+#include "daemon/duty_checks.h"
 
 #include <set>
 
@@ -36,7 +37,7 @@ client::Status get_status(NodeHost& host, const Request& request) {
                         .uptime_s = std::chrono::duration<double>(host.get_uptime()).count(),
                         .epoch = mesh.state.epoch,
                         .is_key_final = mesh.is_key_final,
-                        .revoked_count = mesh.state.revoked_count,
+                        .revoked_count = host.get_node().find_revocation_log()->count_revoked_ids(),
                         .rotation_count = mesh.state.rotation_count,
                         .is_reconciled = mesh.is_reconciled,
                         .key_suspect = mesh.key_suspect,
@@ -52,6 +53,11 @@ client::Status get_status(NodeHost& host, const Request& request) {
                         .witness_count = quarantine.witness_count,
                         .required_witness_count = quarantine.required_witness_count};
   status.is_restored = host.get_role().has_detected_restore();
+  if (const DutyState& duty = host.get_node().find_revocation_log()->get_duty_log().get_state();
+      duty.get_serial() != 0) {
+    status.duty_key = {duty.get_serial(), duty.get_delegation().id_limit, duty.get_ids().size(),
+                       duty.is_closed()};
+  }
   status.pump = host.get_role().get_pump_id();
   if (mesh.key_commitment) status.key_id = take_prefix<client::KeyId>(*mesh.key_commitment);
   for (const RouteStatus& route : mesh.routes) {
@@ -81,6 +87,7 @@ Json list_revocations(NodeHost& host, Request& request) {
   Json result{{"epoch", state.epoch}, {"state_digest", encode_hex(state.digest)}, {"next", Json()}};
   if (!first_id || revoked_offset) add_revoked_page(host, revoked_offset.value_or(0), result);
   if (revoked_offset) return result;
+  result["unproven"] = list_unproven_ids(*host.get_node().find_revocation_log());
   const auto order = host.get_node().find_assignment_order();
   AssignmentMap table = order ? read_assignments(*order) : AssignmentMap{};
   table.erase(table.begin(), table.lower_bound(first_id.value_or(kNoNode)));

@@ -1,5 +1,6 @@
 #include "daemon/submission.h"
 
+#include "daemon/duty_checks.h"
 #include "daemon/move_checks.h"
 
 namespace fieldmesh::daemon {
@@ -22,6 +23,10 @@ const char* get_error_code(OrderError error) {
       return "order_bad_signature";
     case OrderError::kLimitExceeded:
       return "order_limit_exceeded";
+    case OrderError::kDutyKeyNotInForce:
+    case OrderError::kIdNotDelegated:
+    case OrderError::kDutyLimitExceeded:
+      return "order_not_delegated";
     case OrderError::kStorageFailure:
       break;
   }
@@ -72,6 +77,7 @@ class Submission final : public Stream {
 client::SubmitResult apply_order(NodeHost& host, ByteView order) {
   const client::Timestamp time = get_timestamp();
   const auto known_count = std::ssize(host.get_event_log().list_revoked_ids());
+  check_delegation(*host.get_node().find_revocation_log(), host.get_identity().root_key, order);
   const auto outcome = submit_checked_order(host, order);
   if (!outcome) {
     std::string message(describe_order_error(outcome.error()));
@@ -92,7 +98,7 @@ client::SubmitResult apply_order(NodeHost& host, ByteView order) {
   const std::vector<NodeId> revoked_ids = host.get_event_log().list_revoked_ids();
   return {.is_applied = *outcome == OrderOutcome::kApplied,
           .epoch = state.epoch,
-          .revoked_count = state.revoked_count,
+          .revoked_count = host.get_node().find_revocation_log()->count_revoked_ids(),
           .rotation_count = state.rotation_count,
           .time = time,
           .newly_revoked = {revoked_ids.begin() + known_count, revoked_ids.end()}};

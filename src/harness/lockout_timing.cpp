@@ -46,7 +46,7 @@ client::LockoutQuery make_lockout_query(const ScenarioRun& run) {
   }
   const PastRevocations& past = run.get_past_revocations();
   std::erase_if(ids, [&past](NodeId id) { return past.contains_id(id); });
-  const auto revoked_count = static_cast<std::uint32_t>(past.get_id_count() + ids.size());
+  const auto revoked_count = static_cast<std::uint32_t>(past.get_epoch() + ids.size());
   return {.min_epoch = Epoch{revoked_count + rotation_count + table_increment}};
 }
 

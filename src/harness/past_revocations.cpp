@@ -36,6 +36,15 @@ std::vector<ByteVector> read_past_orders(const RevocationLog& log) {
   return orders;
 }
 
+Result<SignedOrder> sign_past_delegation(Authority& authority, const Field& field,
+                                         std::size_t id_limit) {
+  NodeIdSet pump_ids;
+  for (const NodeIndex pump : field.get_pumps()) pump_ids.insert(field.get_id(pump));
+  const DutyKey key = make_scenario_duty_key(authority.get_root_key());
+  return authority.sign_delegation(
+      key.make_delegation(static_cast<std::uint32_t>(id_limit), kLastDelegatedId), pump_ids);
+}
+
 bool save_past_key(Flash& flash, const RevocationLog& log, const EpochKey& key) {
   const RevocationState& state = log.get_state();
   KeyStore store(flash);
@@ -48,14 +57,14 @@ bool save_past_key(Flash& flash, const RevocationLog& log, const EpochKey& key) 
 
 Result<PastRevocations> PastRevocations::create(const Scenario& scenario, const Field& field,
                                                 Authority& authority) {
-  const auto [id_count, order_count] = scenario.history;
+  const auto [id_count, order_count, duty_key_limit] = scenario.history;
   PastRevocations past;
-  if (id_count == 0) return past;
-  past.id_count_ = static_cast<std::uint32_t>(id_count);
+  if (id_count == 0 && duty_key_limit == 0) return past;
   past.first_id_ = to_underlying(std::ranges::max(field.get_nodes(), {}, &FieldNode::id).id) + 1;
   past.is_revoked_.resize(kPastIdSpread * id_count);
   radio::Random random = create_random(scenario.seed, RandomStream::kPastRevocations);
-  const std::vector<NodeId> ids = draw_past_ids(random, past.first_id_, past.id_count_);
+  const std::vector<NodeId> ids =
+      draw_past_ids(random, past.first_id_, static_cast<std::uint32_t>(id_count));
   for (const NodeId id : ids) past.is_revoked_[to_underlying(id) - past.first_id_] = true;
 
   HostCrypto crypto;
@@ -72,11 +81,18 @@ Result<PastRevocations> PastRevocations::create(const Scenario& scenario, const 
     if (const auto result = log.add_order(order.bytes); !result)
       return make_input_error("[history]: {}", describe_order_error(result.error()));
   }
+  if (duty_key_limit != 0) {
+    FIELDMESH_TRY_ASSIGN(const SignedOrder order,
+                         sign_past_delegation(authority, field, duty_key_limit));
+    if (const auto result = log.add_order(order.bytes); !result)
+      return make_input_error("[history]: {}", describe_order_error(result.error()));
+  }
+  past.epoch_ = to_underlying(log.get_state().epoch);
   while (log.step_maintenance()) {
   }
   past.orders_ = read_past_orders(log);
   if (!save_past_key(pages, log, authority.derive_final_key().key))
-    return make_failure("[history]: cannot store the key of epoch {}", id_count);
+    return make_failure("[history]: cannot store the key of epoch {}", past.epoch_);
   return past;
 }
 

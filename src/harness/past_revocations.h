@@ -2,11 +2,16 @@
 // them as rotations instead, because a list for each node would take gigabytes.
 #pragma once
 
-#include "authority/authority.h"
+#include "authority/duty_key.h"
 #include "flash/memory_flash.h"
 #include "harness/field.h"
 
 namespace fieldmesh::harness {
+
+/// The duty key of a scenario can revoke every controller up to this id.
+inline constexpr NodeId kLastDelegatedId{kMaxNodeId - 1};
+
+inline DutyKey make_scenario_duty_key(const RootPublicKey& root_key) { return {{}, root_key}; }
 
 class PastRevocations {
  public:
@@ -15,7 +20,8 @@ class PastRevocations {
   [[nodiscard]] static Result<PastRevocations> create(const Scenario& scenario, const Field& field,
                                                       Authority& authority);
 
-  std::uint32_t get_id_count() const { return id_count_; }
+  /// 0 if the scenario has no history.
+  std::uint32_t get_epoch() const { return epoch_; }
   bool contains_id(NodeId id) const {
     const std::size_t index = to_underlying(id) - first_id_;
     return index < is_revoked_.size() && is_revoked_[index];
@@ -26,7 +32,7 @@ class PastRevocations {
   const MemoryFlash& get_flash() const { return flash_; }
 
  private:
-  std::uint32_t id_count_ = 0;
+  std::uint32_t epoch_ = 0;
   std::uint32_t first_id_ = 0;
   std::vector<bool> is_revoked_;  // From `first_id_` on.
   std::vector<ByteVector> orders_;

@@ -185,11 +185,13 @@ class FaultGenerator {
     }
     for (std::size_t index = to_underlying(Attack::kForgeReceipts); index < kAttackNames.size();
          ++index) {
+      if (index == to_underlying(Attack::kMisuseDutyKey)) continue;
       Sampler& sampler =
           index == to_underlying(Attack::kForgeUpdate) ? update_sampler_ : routing_attack_sampler_;
       if (sampler.draw_boolean(attack_share / 2))
         attacks.push_back(fmt::format("\"{}\"", kAttackNames[index]));
     }
+    if (duty_sampler_.draw_boolean(0.05)) attacks.emplace_back("\"misuse_duty_key\"");
     std::string keys = fmt::format("attacks = [{}]\n", fmt::join(attacks, ", "));
     if (sampler_.draw_boolean(0.3)) {
       const Position target = (sampler_.draw_boolean(0.5) ? draw_pump() : draw_node()).position;
@@ -410,6 +412,7 @@ class FaultGenerator {
   Sampler rotation_attack_sampler_ = sampler_.derive_sampler();
   Sampler routing_attack_sampler_ = rotation_attack_sampler_.derive_sampler();
   Sampler update_sampler_ = routing_attack_sampler_.derive_sampler();
+  Sampler duty_sampler_ = update_sampler_.derive_sampler().derive_sampler();
   const RandomField& field_;
   double end_s_;
   std::multimap<double, DraftEvent> events_;

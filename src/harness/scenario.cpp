@@ -156,12 +156,17 @@ void read_radio(const TomlValue& table, Scenario& scenario) {
 }
 
 HistorySettings read_history(const TomlValue& table) {
-  table.check_keys({"revoked_count", "order_count"});
-  const auto revoked_count = table.get_member("revoked_count").read_integer(0, kMaxRevokedCount);
+  table.check_keys({"revoked_count", "order_count", "duty_key_limit"});
+  const auto limit = table.find_member("duty_key_limit");
+  const auto revoked_count =
+      limit && !table.find_member("revoked_count")
+          ? 0
+          : table.get_member("revoked_count").read_integer(0, kMaxRevokedCount);
   const auto min_order_count = (revoked_count + kMaxOrderIdCount - 1) / kMaxOrderIdCount;
   const auto value = table.find_member("order_count");
   return {revoked_count,
-          value ? value->read_integer(min_order_count, revoked_count) : min_order_count};
+          value ? value->read_integer(min_order_count, revoked_count) : min_order_count,
+          limit ? limit->read_integer(0, kMaxDutyIdCount) : 0};
 }
 
 TrafficSettings read_traffic(const TomlValue& table) {
@@ -256,6 +261,7 @@ std::vector<std::string_view> list_event_keys(Action action) {
     case Action::kSteal:
       return {"at_s", "action", "nodes", "attacks", "move_to"};
     case Action::kRevoke:
+      return {"at_s", "action", "nodes", "via", "pump_id", "duty_key"};
     case Action::kAssign:
       return {"at_s", "action", "nodes", "via", "pump_id"};
     case Action::kRotate:
@@ -280,7 +286,8 @@ std::vector<std::string_view> list_event_keys(Action action) {
 
 ScenarioEvent read_event(const TomlValue& table, const Scenario& scenario) {
   table.check_keys({"at_s", "action", "nodes", "via", "to", "attacks", "move_to", "disk", "loss",
-                    "pump_id", "rect", "channels", "snr_db", "duty", "burst_ms", "size_kib"});
+                    "pump_id", "rect", "channels", "snr_db", "duty", "burst_ms", "duty_key",
+                    "size_kib"});
   const auto action = static_cast<Action>(table.get_member("action").read_choice(kActionNames));
   table.check_keys(list_event_keys(action));
 
@@ -305,6 +312,7 @@ ScenarioEvent read_event(const TomlValue& table, const Scenario& scenario) {
   if (action == Action::kInterfere) event.interference = read_interference(table);
   if (action == Action::kAssign || table.find_member("pump_id"))
     event.pump_id = read_node_id(table.get_member("pump_id"));
+  if (const auto value = table.find_member("duty_key")) event.uses_duty_key = value->read_boolean();
   if (const auto value = table.find_member("to")) event.to = read_selector(*value);
   if (const auto value = table.find_member("move_to")) event.move_to = read_position(*value);
   if (const auto value = table.find_member("disk")) {

@@ -73,6 +73,7 @@ enum class Attack : std::uint8_t {
   kForgeReceipts,
   kFrameNeighbors,
   kForgeUpdate,
+  kMisuseDutyKey,
   // These send no frames.
   kBlackhole,
   kDropReadings,
@@ -81,11 +82,12 @@ enum class Attack : std::uint8_t {
   kDropRandomly,
 };
 constexpr bool is_dropping_attack(Attack attack) { return attack >= Attack::kBlackhole; }
-inline constexpr std::array<std::string_view, 20> kAttackNames{
-    "replay",      "impersonate",     "sinkhole",       "forge_ack",       "forge_epoch",
-    "request_key", "handshake_flood", "replay_order",   "grind_key",       "stall_fetch",
-    "race_order",  "false_wake",      "forge_receipts", "frame_neighbors", "forge_update",
-    "blackhole",   "drop_readings",   "drop_commands",  "drop_receipts",   "drop_randomly"};
+inline constexpr std::array<std::string_view, 21> kAttackNames{
+    "replay",          "impersonate",     "sinkhole",       "forge_ack",       "forge_epoch",
+    "request_key",     "handshake_flood", "replay_order",   "grind_key",       "stall_fetch",
+    "race_order",      "false_wake",      "forge_receipts", "frame_neighbors", "forge_update",
+    "misuse_duty_key", "blackhole",       "drop_readings",  "drop_commands",   "drop_receipts",
+    "drop_randomly"};
 
 /// kCorrupt keeps the stored state but overwrites some of its bytes at random.
 enum class DiskMode : std::uint8_t { kKeep, kSnapshot, kEmpty, kCorrupt };
@@ -125,6 +127,7 @@ struct ActionSettings {
   NodeId pump_id{};                  // kAssign, and a kRevoke that names a successor.
   radio::Interference interference;  // kInterfere
   std::size_t image_bytes = 0;       // kUpdate
+  bool uses_duty_key = false;        // kRevoke
 
   bool has_order() const {
     return action == Action::kRevoke || action == Action::kRotate || action == Action::kAssign;
@@ -202,6 +205,8 @@ struct TrafficSettings {
 struct HistorySettings {
   std::size_t revoked_count = 0;
   std::size_t order_count = 0;
+  /// 0 if the root has issued no duty key.
+  std::size_t duty_key_limit = 0;
 };
 
 /// Another authority's mesh, with the same radio settings and traffic.

@@ -129,7 +129,7 @@ const Step& ScenarioRun::take_step(ScenarioTime now, const TransmitTimeProbe& pr
   resolved_steps_.pop_front();
   if (step.has_order()) {
     std::erase_if(step.order.ids, [this](NodeId id) { return past_.contains_id(id); });
-    step.order.rotation_count += past_.get_id_count();
+    step.order.rotation_count += past_.get_epoch();
   }
   step.scheduled_time = std::exchange(step.time, now);
   return add_step(std::move(step));

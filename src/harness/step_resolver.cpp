@@ -149,10 +149,30 @@ void StepResolver::attach_image(Step& step) {
 }
 
 Result<> StepResolver::attach_order(Step& step) {
+  if (step.uses_duty_key) return sign_duty_order(step);
   if (step.pump_id != kNoNode) return sign_assignments(step);
   FIELDMESH_TRY_ASSIGN(step.order, step.action == Action::kRotate
                                        ? authority_.sign_rotation()
                                        : authority_.sign_revocation(field_.get_ids(step.nodes)));
+  return {};
+}
+
+/// The authority learns of the order at once, so that its later orders name the right final key.
+Result<> StepResolver::sign_duty_order(Step& step) {
+  const std::vector<NodeId> id_list = field_.get_ids(step.nodes);
+  const NodeIdSet ids(id_list.begin(), id_list.end());
+  DutyRecord duty = authority_.get_ledger().get_duty();
+  duty.add_ids(ids);
+  if (step.pump_id != kNoNode || !std::ranges::all_of(ids, [&](NodeId id) {
+        return duty.can_revoke_id(id) && !authority_.get_ledger().get_revoked_ids().contains(id);
+      })) {
+    return make_input_error(
+        "duty_key needs nodes that are unrevoked controllers, at most history.duty_key_limit in "
+        "all");
+  }
+  step.order = make_scenario_duty_key(authority_.get_root_key())
+                   .sign_revocation(duty.state.get_serial(), ids, ++duty_order_count_);
+  authority_.merge_order(parse_order(step.order.bytes).value(), step.order.bytes);
   return {};
 }
 
@@ -170,7 +190,8 @@ Result<> StepResolver::sign_assignments(Step& step) {
                            table, step.action == Action::kRevoke ? ids : std::vector<NodeId>{}));
   const OrderLedger& ledger = authority_.get_ledger();
   step.table_increment = to_underlying(ledger.get_epoch()) - ledger.get_rotation_count() -
-                         static_cast<std::uint32_t>(ledger.get_revoked_ids().size());
+                         static_cast<std::uint32_t>(ledger.get_revoked_ids().size()) -
+                         ledger.get_duty().state.get_epoch_increment();
   for (const FieldNode& node : field_.get_nodes()) {
     const NodeId pump_id = node.is_pump() ? node.id : resolve_pump(table, node.id, node.pump_id);
     step.pumps.push_back(field_.find_index(pump_id).value());

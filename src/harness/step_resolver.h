@@ -33,12 +33,14 @@ class StepResolver {
   Result<> attach_order(Step& step);
   void attach_image(Step& step);
   Result<> sign_assignments(Step& step);
+  Result<> sign_duty_order(Step& step);
   void block_links(Step& step, const std::optional<NodeList>& receivers);
   Result<> update_conditions(const Step& step);
 
   const Field& field_;
   Authority authority_;
   std::uint32_t image_serial_ = 0;
+  std::size_t duty_order_count_ = 0;
   std::vector<NodeCondition> conditions_;
   std::set<DirectedLink> blocked_links_;
   /// By pump. Later events select the same node, so that a kill can be followed by its restart.

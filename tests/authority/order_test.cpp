@@ -54,8 +54,8 @@ TEST_F(OrderTest, RestoredAuthoritySkipsFourOrdersOfTheSameChain) {
 }
 
 TEST_F(OrderTest, OrdersPastTheEndOfTheChainAreValidWithoutAToken) {
-  Authority signer({}, OrderLedger(0, {}, kMaxTokenIndex - 3));
-  EXPECT_EQ(parse_order(signer.sign_rotation()->bytes)->token.value().index, kMaxTokenIndex - 1);
+  Authority signer({}, OrderLedger(0, {}, kDutyAnchorIndex - 4));
+  EXPECT_EQ(parse_order(signer.sign_rotation()->bytes)->token.value().index, kDutyAnchorIndex - 2);
   const ByteVector order = signer.sign_rotation()->bytes;
   EXPECT_EQ(find_error(order), std::nullopt);
   EXPECT_EQ(parse_order(order)->token, std::nullopt);

@@ -13,8 +13,8 @@ namespace {
 constexpr std::array kTargets{
     &kNodeTarget,    &kWireTarget,       &kOrderTarget,    &kFlashTarget,      &kMediumTarget,
     &kSocketTarget,  &kRosterTarget,     &kScenarioTarget, &kCredentialTarget, &kMacTarget,
-    &kSummaryTarget, &kAssignmentTarget, &kUpdateTarget,   &kSettingsTarget,   &kCodecTarget,
-    &kProgramTarget, &kStandbyTarget};
+    &kSummaryTarget, &kAssignmentTarget, &kDutyTarget,     &kUpdateTarget,     &kSettingsTarget,
+    &kCodecTarget,   &kProgramTarget,    &kStandbyTarget};
 const FuzzTarget* selected_target = nullptr;
 
 void select_target(std::span<char*> arguments) {

@@ -20,7 +20,8 @@ struct FuzzTarget {
 
 extern const FuzzTarget kWireTarget, kOrderTarget, kFlashTarget, kMediumTarget, kNodeTarget,
     kSocketTarget, kRosterTarget, kScenarioTarget, kCredentialTarget, kMacTarget, kSummaryTarget,
-    kAssignmentTarget, kUpdateTarget, kSettingsTarget, kCodecTarget, kProgramTarget, kStandbyTarget;
+    kAssignmentTarget, kDutyTarget, kUpdateTarget, kSettingsTarget, kCodecTarget, kProgramTarget,
+    kStandbyTarget;
 
 inline void check_property(bool holds, const char* failure_message) {
   if (!holds) throw std::logic_error(failure_message);

@@ -94,7 +94,8 @@ Seeds generate_wire_seeds() {
   return seeds;
 }
 
-/// Orders around the sizes at which a chunk is added, with and without an assignment table.
+/// Orders around the sizes at which a chunk is added, with and without an assignment table, and
+/// delegations.
 Seeds generate_order_seeds() {
   Seeds seeds;
   std::vector<NodeId> ids;
@@ -104,6 +105,8 @@ Seeds generate_order_seeds() {
     seeds.add_bytes(
         Authority({}, {}).sign_assignments({{NodeId{200}, NodeId{201}}}, ids).value().bytes);
   }
+  for (const NodeIdSet& pump_ids : {NodeIdSet{}, NodeIdSet(ids.begin(), ids.end())})
+    seeds.add_bytes(Authority({}, {}).sign_delegation({.id_limit = 1}, pump_ids).value().bytes);
   return seeds;
 }
 

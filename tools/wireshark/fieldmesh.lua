@@ -137,6 +137,12 @@ local function read_order_head(reader)
     return
   end
   if flags >= 0x80 then reader:read_field("order.packed_word_count", 2) end
+  local is_duty_order = flags % 32 >= 16
+  if is_duty_order or flags % 16 >= 8 then
+    reader:read_field("order.duty_serial", 2)
+    local word_count = reader:read_field("order.duty_word_count", 2):uint()
+    if is_duty_order then id_count = word_count end
+  end
   if flags % 8 > 0 then
     reader:read_field("order.state_tag", 1)
     reader:read_field("order.final_commitment", 8)
@@ -319,7 +325,9 @@ define_field("bytes", "order.chunk", "Chunk")
 define_field("uint8", "order.version", "Version")
 define_field("uint24", "order.rotation_count", "Rotation count")
 define_field("uint16", "order.id_count", "Id count, plus 32768 with an assignment table")
-define_field("uint8", "order.flags", "Seal count, plus 128 if the ids are packed")
+define_field("uint8", "order.flags", "Seal count; 8 delegation, 16 duty, 32 evidence, 128 packed")
+define_field("uint16", "order.duty_serial", "Serial of the duty key")
+define_field("uint16", "order.duty_word_count", "Word count")
 define_field("uint16", "order.packed_word_count", "Packed word count")
 define_field("uint8", "order.state_tag", "First byte of the state digest")
 define_field("bytes", "order.final_commitment", "Start of the final key's commitment")

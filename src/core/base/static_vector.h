@@ -54,6 +54,12 @@ class StaticVector {
     if (full()) erase(begin());
     return push_back(item);
   }
+  /// Keeps an ascending vector ascending.
+  void insert_sorted(const T& item) {
+    push_back(item);
+    for (T* next = end() - 1; next != begin() && *next < next[-1]; --next)
+      std::swap(*next, next[-1]);
+  }
   T* erase(T* position) {
     std::move(position + 1, end(), position);
     items_[--size_] = T{};

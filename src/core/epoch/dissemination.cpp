@@ -30,12 +30,20 @@ Dissemination::Dissemination(Environment& environment, Links& links, KeyManager&
 void Dissemination::restore_tokens() {
   if (environment_.identity.token_anchor)
     tokens_.restore_token(*environment_.identity.token_anchor);
+  const std::uint16_t duty_serial = select_duty_chain();
   const RevocationLog& revocations = key_manager_.get_revocations();
   for (std::size_t order_index = 0; order_index < revocations.get_order_count(); ++order_index) {
     const OrderChunk bytes = revocations.read_chunk(order_index, 0).value_or(OrderChunk{});
     const auto head = parse_order_head(bytes);
-    if (head && head->token) tokens_.restore_token(*head->token);
+    if (head && head->token && (head->kind != OrderKind::kDuty || head->duty_serial == duty_serial))
+      tokens_.restore_token(*head->token);
   }
+}
+
+std::uint16_t Dissemination::select_duty_chain() {
+  const DutyState& duty = key_manager_.get_revocations().get_duty_log().get_state();
+  tokens_.select_duty_chain(duty.get_serial(), duty.get_delegation().token_anchor);
+  return duty.get_serial();
 }
 
 RevocationLog::Result Dissemination::submit_order(ByteView order) {
@@ -188,7 +196,10 @@ void Dissemination::handle_key_offer(const Frame& frame) {
   monitor_.require_link({sender->id, sender->quality.get_signal()}, offer->epoch);
 }
 
-void Dissemination::handle_state_change() { key_disseminator.handle_state_change(); }
+void Dissemination::handle_state_change() {
+  select_duty_chain();
+  key_disseminator.handle_state_change();
+}
 
 void Dissemination::handle_key_adoption() {
   wave.handle_key_adoption(key_manager_.is_awaiting_final_key());

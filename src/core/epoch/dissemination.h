@@ -47,6 +47,8 @@ class Dissemination {
   };
 
   void restore_tokens();
+  /// Gives tokens_ the chain of the duty key in force, and returns its serial.
+  std::uint16_t select_duty_chain();
   /// A new token proves that an order exists, so earlier forgeries must not keep it out.
   void refill_budgets();
   void handle_new_broadcast(NodeId sender, const OrderChunkMessage& message);

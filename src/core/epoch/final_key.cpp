@@ -52,6 +52,7 @@ void FinalKeyIndex::scan_orders(const OrderStore& store, const StateDigest& dige
   *this = {};
   state_tag_ = digest[0];
   for (std::size_t order_index = 0; order_index < store.get_order_count(); ++order_index) {
+    if (store.get_order_kind(order_index) == OrderKind::kDuty) continue;
     const OrderHeader header = store.get_order(order_index).get_header();
     if (header.get_token_index() < token_index_) continue;
     if (header.get_token_index() > token_index_) tag_.reset();

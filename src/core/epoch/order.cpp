@@ -13,8 +13,12 @@ constexpr std::string_view kSignatureLabel = "fieldmesh order:";
 constexpr std::string_view kChunkLabel = "fieldmesh order chunk:";
 constexpr std::string_view kTableLabel = "fieldmesh assignment table:";
 constexpr std::size_t kTableFlag = 0x8000;
-/// The other bits of the flags are reserved for other kinds of signer, and must be zero.
+constexpr std::size_t kFlagsOffset = OrderLayout::kHeaderBytes;
 constexpr unsigned kSealCountMask = 0x07;
+constexpr unsigned kDelegationFlag = 0x08;
+constexpr unsigned kDutyFlag = 0x10;
+constexpr unsigned kEvidenceFlag = 0x20;
+constexpr unsigned kReservedFlag = 0x40;
 constexpr unsigned kPackedFlag = 0x80;
 static_assert(kSealCountMask == OrderLayout::kMaxSealCount);
 static_assert(kSignatureLabel.size() + kMaxOrderChunkBytes - sizeof(Signature) <=
@@ -58,6 +62,8 @@ ByteView limit_size(ByteView bytes, std::size_t max_size) {
 }
 
 std::uint32_t get_word(const OrderContents& contents, std::size_t index) {
+  if (contents.kind != OrderKind::kRoot)
+    return Reader(contents.duty_words.subspan(index * kRevokedIdBytes)).read_u24();
   if (!contents.packed_words.empty() && index >= OrderLayout::kPackedHeadIdCount) {
     const std::size_t offset = (index - OrderLayout::kPackedHeadIdCount) * kRevokedIdBytes;
     return Reader(contents.packed_words.subspan(offset)).read_u24();
@@ -84,10 +90,14 @@ void write_header(Crypto& crypto, OrderChunk& chunk, const OrderContents& conten
       .write_u16(token.index)
       .write_bytes(token.value);
   const bool is_packed = !contents.packed_words.empty();
+  const bool has_serial = contents.kind != OrderKind::kRoot;
+  const unsigned kind_flag = contents.kind == OrderKind::kDuty ? kDutyFlag : kDelegationFlag;
   if (contents.has_extension())
-    Writer(chunk).write_u8(
-        static_cast<std::uint8_t>(contents.seals.size() | (is_packed ? kPackedFlag : 0)));
-  if (is_packed) Writer(chunk).write_u16(static_cast<std::uint16_t>(contents.get_word_count()));
+    Writer(chunk).write_u8(static_cast<std::uint8_t>(
+        contents.seals.size() | (is_packed ? kPackedFlag : 0) | (has_serial ? kind_flag : 0)));
+  if (has_serial) Writer(chunk).write_u16(contents.duty_serial);
+  if (is_packed || has_serial)
+    Writer(chunk).write_u16(static_cast<std::uint16_t>(contents.get_word_count()));
   if (!has_table) return;
   Writer(chunk)
       .write_u16(contents.table_version)
@@ -102,6 +112,18 @@ void write_final_key(OrderChunk& chunk, const OrderContents& contents) {
   for (const KeySeal& seal : contents.seals) writer.write_bytes(seal);
 }
 
+/// A duty key must not be able to sign anything but its ids and its own token.
+bool has_valid_duty_fields(const OrderHeader& header, unsigned flags) {
+  if (header.duty_serial == 0 || header.id_count != 0) return false;
+  if (header.kind == OrderKind::kDelegation) {
+    return (flags & ~kSealCountMask) == kDelegationFlag &&
+           header.duty_word_count >= Delegation::kWordCount &&
+           header.duty_word_count <= OrderLayout::kMaxWordCount;
+  }
+  return (flags & ~kEvidenceFlag) == kDutyFlag && header.rotation_count == 0 &&
+         header.duty_word_count != 0 && header.duty_word_count <= kMaxDutyIdCount;
+}
+
 /// Parses the head at the start of `bytes` and ignores what follows it.
 tl::expected<OrderHead, OrderError> parse_leading_head(ByteView bytes) {
   const auto header = parse_order_header(bytes);
@@ -112,12 +134,14 @@ tl::expected<OrderHead, OrderError> parse_leading_head(ByteView bytes) {
   head.seals = reader.read_view(seal_bytes);
   const OrderLayout layout = head.get_layout();
   head.chunk_count = layout.get_chunk_count();
-  head.ids =
-      limit_size(reader.read_view(count_word_bytes(layout, 0)), head.id_count * kRevokedIdBytes);
+  const ByteView words = reader.read_view(count_word_bytes(layout, 0));
+  head.ids = limit_size(words, head.id_count * kRevokedIdBytes);
+  head.duty_words = limit_size(words, head.count_duty_bytes());
   if (has_next_hash(layout, 0)) head.next_hash = reader.read_array<ChunkHash>();
   head.id = take_prefix<OrderId>(reader.read_array<Signature>());
   if (!reader.is_valid()) return tl::unexpected(OrderError::kTruncated);
-  if (!are_ids_ascending(kNoNode, head.ids)) return tl::unexpected(OrderError::kMalformed);
+  if (!are_ids_ascending(kNoNode, head.kind == OrderKind::kDuty ? head.duty_words : head.ids))
+    return tl::unexpected(OrderError::kMalformed);
   head.bytes = layout.get_chunk(bytes, 0);
   return head;
 }
@@ -140,8 +164,30 @@ std::string_view describe_order_error(OrderError error) {
       return "the order exceeds the limit on revoked ids, rotations or stored orders";
     case OrderError::kStorageFailure:
       return "the order could not be written to storage";
+    case OrderError::kDutyKeyNotInForce:
+      return "the order's duty key is cancelled, closed, or not delegated at this node";
+    case OrderError::kIdNotDelegated:
+      return "a duty key cannot revoke a pump, or an id that was issued after the key";
+    case OrderError::kDutyLimitExceeded:
+      return "the order exceeds the limit of its duty key";
   }
   return "unknown order error";
+}
+
+Delegation parse_delegation(ByteView words) {
+  Reader reader(words);
+  return {reader.read_u24(), reader.read_node_id(), reader.read_array<RootPublicKey>(),
+          reader.read_array<OrderToken::Value>()};
+}
+
+DutyWords encode_delegation(const Delegation& delegation) {
+  DutyWords words;
+  Writer(words)
+      .write_u24(delegation.id_limit)
+      .write_node_id(delegation.last_id)
+      .write_bytes(delegation.public_key)
+      .write_bytes(delegation.token_anchor);
+  return words;
 }
 
 tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes) {
@@ -155,11 +201,18 @@ tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes) {
   unsigned flags = 0;
   if (version != kTokenlessOrderVersion) {
     const OrderToken token{reader.read_u16(), reader.read_array<OrderToken::Value>()};
-    if (token.index != 0) header.token = token;
     if (version == kExtendedOrderVersion) flags = reader.read_u8();
-    if ((flags & ~(kSealCountMask | kPackedFlag)) != 0)
-      return tl::unexpected(OrderError::kUnsupportedVersion);
-    if ((flags & kPackedFlag) != 0) {
+    if ((flags & kReservedFlag) != 0) return tl::unexpected(OrderError::kUnsupportedVersion);
+    const bool is_duty = (flags & kDutyFlag) != 0;
+    if (token.index != 0 && token.is_duty_token() == is_duty) header.token = token;
+    if ((flags & (kDelegationFlag | kDutyFlag | kEvidenceFlag)) != 0) {
+      header.kind = is_duty ? OrderKind::kDuty : OrderKind::kDelegation;
+      header.is_evidence = (flags & kEvidenceFlag) != 0;
+      header.duty_serial = reader.read_u16();
+      header.duty_word_count = reader.read_u16();
+      if (reader.is_valid() && !has_valid_duty_fields(header, flags))
+        return tl::unexpected(OrderError::kMalformed);
+    } else if ((flags & kPackedFlag) != 0) {
       header.packed_word_count = reader.read_u16();
     } else if ((header.id_count & kTableFlag) != 0) {
       header.id_count -= kTableFlag;
@@ -214,11 +267,17 @@ tl::expected<OrderHead, OrderError> parse_order(ByteView order) {
   return head;
 }
 
+OrderChunk mark_as_evidence(const OrderHead& head) {
+  OrderChunk bytes(head.bytes);
+  bytes[kFlagsOffset] |= kEvidenceFlag;
+  return bytes;
+}
+
 bool verify_order_head(Crypto& crypto, const RootPublicKey& root_key, const OrderHead& head) {
   Reader reader(head.bytes);
-  const ByteView unsigned_head = reader.read_view(head.bytes.size() - sizeof(Signature));
-  return crypto.verify_signature(root_key, build_signed_message(unsigned_head),
-                                 reader.read_array<Signature>());
+  auto message = build_signed_message(reader.read_view(head.bytes.size() - sizeof(Signature)));
+  if (head.is_evidence) message[kSignatureLabel.size() + kFlagsOffset] ^= kEvidenceFlag;
+  return crypto.verify_signature(root_key, message, reader.read_array<Signature>());
 }
 
 tl::expected<OrderHead, OrderError> verify_order(Crypto& crypto, const RootPublicKey& root_key,
@@ -275,6 +334,7 @@ OrderLayout OrderContents::get_layout(std::size_t extension_size) const {
   std::size_t header_size = OrderLayout::kHeaderBytes;
   if (table_version != 0) header_size = OrderLayout::kMaxHeaderBytes;
   if (!packed_words.empty()) header_size = OrderLayout::kPackedHeaderBytes;
+  if (kind != OrderKind::kRoot) header_size = OrderLayout::kDutyHeaderBytes;
   return OrderLayout(get_word_count(), header_size, extension_size);
 }
 

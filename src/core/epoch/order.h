@@ -19,6 +19,9 @@
 // is only read. Version 5 has the flags, which count the seals and say whether the order is packed.
 // A packed order has no table, and the words of each chunk after the head hold a Rice code of its
 // ids (packed_ids.h). The flags and the final key are the head's extension: they displace no word.
+//
+// A delegation and a duty order (OrderKind) have no ids and no table. A serial 2 and a word count 2
+// follow their flags, and their words are a Delegation and the pumps' ids, or the revoked ids.
 #pragma once
 
 #include <algorithm>
@@ -55,6 +58,33 @@ struct FinalKeyTag {
 /// A final key, encrypted for one pump.
 using KeySeal = Bytes<sizeof(SymmetricKey)>;
 
+enum class OrderKind : std::uint8_t {
+  kRoot,        // The root's ids, rotation count and table.
+  kDelegation,  // The root names the duty key of a serial.
+  kDuty,        // That key revokes ids.
+};
+
+/// The first words of a delegation. The ascending ids of all pumps follow them.
+struct Delegation {
+  static constexpr std::size_t kWordCount = 16;
+
+  /// 0 in a cancellation, whose other fields are zero too.
+  std::uint32_t id_limit = 0;
+  /// A higher id was issued later, and so may be a pump's.
+  NodeId last_id{};
+  RootPublicKey public_key{};
+  /// Element kDutyAnchorIndex of the key's token chain.
+  OrderToken::Value token_anchor{};
+
+  bool operator==(const Delegation&) const = default;
+};
+
+/// The ids of a duty order, or an encoded Delegation.
+using DutyWords = ByteBuffer<kMaxDutyIdCount * kRevokedIdBytes>;
+
+Delegation parse_delegation(ByteView words);
+DutyWords encode_delegation(const Delegation& delegation);
+
 /// The sizes and offsets within an encoded order, all of which follow from its header.
 class OrderLayout {
  public:
@@ -62,6 +92,7 @@ class OrderLayout {
   /// With an assignment table.
   static constexpr std::size_t kMaxHeaderBytes = kHeaderBytes + 8;
   static constexpr std::size_t kPackedHeaderBytes = kHeaderBytes + 2;
+  static constexpr std::size_t kDutyHeaderBytes = kHeaderBytes + 4;
   static constexpr std::size_t kMaxExtensionBytes = kMaxOrderChunkBytes - kMaxOrderHeadBytes;
   /// The most that parse_order_header() reads.
   static constexpr std::size_t kMaxParsedBytes = kMaxHeaderBytes + 1 + sizeof(FinalKeyTag);
@@ -148,6 +179,7 @@ class OrderLayout {
 };
 static_assert(OrderLayout::count_extension_bytes(2) == OrderLayout::kMaxExtensionBytes,
               "every head has room for two seals");
+static_assert(OrderLayout(kMaxDutyIdCount, OrderLayout::kDutyHeaderBytes).get_chunk_count() == 1);
 
 inline constexpr std::size_t kMaxOrderBytes =
     OrderLayout(OrderLayout::kMaxWordCount, OrderLayout::kMaxHeaderBytes,
@@ -162,6 +194,9 @@ enum class OrderError : std::uint8_t {
   kUnexpectedChunk,
   kLimitExceeded,
   kStorageFailure,
+  kDutyKeyNotInForce,
+  kIdNotDelegated,
+  kDutyLimitExceeded,
 };
 
 std::string_view describe_order_error(OrderError error);
@@ -179,13 +214,26 @@ struct OrderHeader {
   std::size_t header_size = OrderLayout::kHeaderBytes;
   std::uint8_t extension_size = 0;
   std::optional<FinalKeyTag> final_key;
+  OrderKind kind = OrderKind::kRoot;
+  /// The duty order only proves that its key has exceeded the limit, and revokes nobody. Each node
+  /// sets this flag itself, so the signature does not cover it.
+  bool is_evidence = false;
+  /// These are zero in an order of OrderKind::kRoot.
+  std::uint16_t duty_serial = 0;
+  std::uint16_t duty_word_count = 0;
 
+  /// The size of OrderHead::duty_words.
+  std::size_t count_duty_bytes() const {
+    return (kind == OrderKind::kDelegation ? Delegation::kWordCount : duty_word_count) *
+           kRevokedIdBytes;
+  }
   std::uint16_t get_token_index() const { return token ? token->index : 0; }
   bool is_packed() const { return packed_word_count != 0; }
   bool is_version_1() const { return header_size < OrderLayout::kHeaderBytes; }
   OrderLayout get_layout() const {
-    return OrderLayout(is_packed() ? packed_word_count : id_count + table_word_count, header_size,
-                       extension_size);
+    return OrderLayout(
+        is_packed() ? packed_word_count : id_count + table_word_count + duty_word_count,
+        header_size, extension_size);
   }
 };
 
@@ -198,6 +246,7 @@ struct OrderHead : OrderHeader {
   std::size_t chunk_count = 0;  // Including the head.
   ByteView ids;                 // The head's share of the ids: 3 bytes each, ascending.
   ByteView seals;               // sizeof(KeySeal) bytes each.
+  ByteView duty_words;          // As DutyWords.
   ByteView bytes;
   ChunkHash next_hash{};  // All zero if chunk_count is 1.
 
@@ -211,6 +260,10 @@ struct OrderHead : OrderHeader {
 /// Returns the head of a whole encoded order after checking the order's size. Verifies nothing.
 [[nodiscard]] tl::expected<OrderHead, OrderError> parse_order(ByteView order);
 
+/// Returns the duty order `head` with OrderHeader::is_evidence set.
+OrderChunk mark_as_evidence(const OrderHead& head);
+
+/// For a duty order, `root_key` is the duty key.
 [[nodiscard]] bool verify_order_head(Crypto& crypto, const RootPublicKey& root_key,
                                      const OrderHead& head);
 
@@ -242,7 +295,7 @@ class ChunkVerifier {
   bool is_packed_;
 };
 
-/// The holder of the root private key.
+/// The holder of the root private key, or of a duty key.
 class RootSigner {
  public:
   virtual Signature sign_message(ByteView message) const = 0;
@@ -263,14 +316,21 @@ struct OrderContents {
   FinalKeyTag final_key;  // Ignored if there is no seal.
   /// At most count_seal_capacity().
   std::span<const KeySeal> seals;
+  /// Any other kind has no ids and no table, and `duty_words` are all of its words.
+  OrderKind kind = OrderKind::kRoot;
+  std::uint16_t duty_serial = 0;
+  ByteView duty_words;
 
-  bool has_extension() const { return !packed_words.empty() || !seals.empty(); }
+  bool has_extension() const {
+    return !packed_words.empty() || !seals.empty() || kind != OrderKind::kRoot;
+  }
   /// Returns the number of seals that fit in the head: from 2 to OrderLayout::kMaxSealCount.
   std::size_t count_seal_capacity() const;
   std::size_t get_word_count() const {
     if (!packed_words.empty())
       return OrderLayout::kPackedHeadIdCount + packed_words.size() / kRevokedIdBytes;
-    return ids.size() + table_words.size() + history_words.size();
+    return ids.size() + table_words.size() + history_words.size() +
+           duty_words.size() / kRevokedIdBytes;
   }
   OrderLayout get_layout() const {
     return get_layout(has_extension() ? OrderLayout::count_extension_bytes(seals.size()) : 0);

@@ -117,6 +117,13 @@ void OrderStore::finish_order(bool has_stored_ids) {
   release_unused_pages();
 }
 
+void OrderStore::drop_order(std::size_t order_index) {
+  stored_bytes_ -= get_order(order_index).count_stored_bytes();
+  entries_.erase(&entries_[order_index]);
+  unchecked_count_ = std::min(unchecked_count_, get_order_count());
+  relocation_.reset();
+}
+
 void OrderStore::drop_corrupt_orders() {
   for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
     if (!get_order(order_index).is_intact()) return load_orders();
@@ -180,12 +187,16 @@ bool OrderStore::index_order(LogPosition head_position, std::optional<bool> has_
       has_known_id = true;
     }
   });
+  const OrderKind kind = order.get_header().kind;
   const bool is_loading = !has_stored_ids;
   for (std::size_t order_index = get_order_count(); order_index-- > 0;) {
     const IndexEntry entry = entries_[order_index];
     const bool may_share_ids =
         has_stored_ids.value_or(has_known_id || (has_unindexed_ids && entry.has_unindexed_ids));
-    if (entry.has_ids && !may_share_ids) continue;
+    const OrderKind stored_kind = get_order_kind(order_index);
+    if ((entry.has_ids && !may_share_ids) ||
+        (stored_kind != OrderKind::kRoot && stored_kind != kind))
+      continue;
     const StoredOrder stored = get_order(order_index);
     // A corrupt order may only seem covered. It stays until step_check() reports it.
     if (!order.covers_order(stored) || (!is_loading && !stored.is_intact())) continue;
@@ -196,7 +207,8 @@ bool OrderStore::index_order(LogPosition head_position, std::optional<bool> has_
   // others.
   if (entries_.full()) return false;
   entries_.push_back({to_head_word(head_position), order.read_order_id()[0],
-                      order.get_id_count() != 0, has_unindexed_ids});
+                      order.get_id_count() != 0, has_unindexed_ids,
+                      static_cast<std::uint8_t>(to_underlying(kind) & 3U)});
   stored_bytes_ += order.count_stored_bytes();
   return true;
 }

@@ -18,6 +18,9 @@ class OrderStore {
 
   std::size_t get_order_count() const { return entries_.size(); }
   StoredOrder get_order(std::size_t order_index) const;
+  OrderKind get_order_kind(std::size_t order_index) const {
+    return OrderKind{entries_[order_index].kind};
+  }
   std::optional<std::size_t> find_order(const OrderId& id) const;
   std::optional<LogPosition> find_newest_position() const {
     if (entries_.empty()) return std::nullopt;
@@ -46,6 +49,8 @@ class OrderStore {
   /// `has_stored_ids` is false if no stored order lists any of its ids.
   void finish_order(bool has_stored_ids);
   void abandon_order() { new_head_position_.reset(); }
+  /// Drops an order without ids. Loading may bring it back.
+  void drop_order(std::size_t order_index);
 
   /// Verifies every checksum and, if one fails, loads the intact orders as a boot would.
   void drop_corrupt_orders();
@@ -67,6 +72,7 @@ class OrderStore {
     std::uint8_t id_prefix = 0;
     bool has_ids : 1 = false;
     bool has_unindexed_ids : 1 = false;
+    std::uint8_t kind : 2 = 0;  // An OrderKind.
   };
 
   /// An order that is being copied from the start of the log to its end.

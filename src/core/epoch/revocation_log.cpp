@@ -18,8 +18,8 @@ void add_order_counts(RevocationState& state, const OrderHeader& header,
   state.revoked_count += new_id_count;
   state.rotation_count = std::max(state.rotation_count, header.rotation_count);
   state.assignments.add_table(header.table_id);
-  state.epoch =
-      Epoch{state.revoked_count + state.rotation_count + state.assignments.get_epoch_increment()};
+  state.epoch = Epoch{state.revoked_count + state.rotation_count +
+                      state.assignments.get_epoch_increment() + state.duty.epoch_increment};
 }
 
 template <typename Visitor>
@@ -109,7 +109,7 @@ void RevocationLog::update_lost_orders() {
 }
 
 bool RevocationLog::is_revoked(NodeId id) const {
-  return is_stored_id(id) || unstored_.contains_id(id);
+  return is_stored_id(id) || duty_log_.contains_id(id) || unstored_.contains_id(id);
 }
 
 bool RevocationLog::is_stored_id(NodeId id) const {
@@ -117,6 +117,13 @@ bool RevocationLog::is_stored_id(NodeId id) const {
 }
 
 std::optional<NodeId> RevocationLog::find_next_revoked(NodeId after) const {
+  const std::optional<NodeId> next = find_next_stored_id(after);
+  const std::span<const NodeId> duty_ids = duty_log_.get_ids();
+  const auto duty_id = std::ranges::upper_bound(duty_ids, after);
+  return duty_id == duty_ids.end() ? next : std::min(*duty_id, next.value_or(*duty_id));
+}
+
+std::optional<NodeId> RevocationLog::find_next_stored_id(NodeId after) const {
   std::optional<NodeId> next;
   indexed_ids_.visit_ids(after, [&next](NodeId id) {
     next = id;
@@ -184,8 +191,25 @@ RevocationState RevocationLog::count_state(const StoredOrder& order) const {
   visit_new_ids(order, [&new_id_count](NodeId) { ++new_id_count; });
   RevocationState state = state_;
   state.digest = {};
+  state.duty = preview_duty_summary(order.get_header(), order.read_duty_words());
   add_order_counts(state, order.get_header(), new_id_count);
   return state;
+}
+
+DutySummary RevocationLog::preview_duty_summary(const OrderHeader& header,
+                                                ByteView duty_words) const {
+  if (header.kind == OrderKind::kRoot) return state_.duty;
+  return duty_log_.preview_state(header, duty_words).compute_summary(crypto_);
+}
+
+const RootPublicKey& RevocationLog::get_signer_key(const OrderHeader& header) const {
+  return header.kind == OrderKind::kDuty ? duty_log_.get_state().get_delegation().public_key
+                                         : root_key_;
+}
+
+bool RevocationLog::would_close_duty_key(const OrderHead& head) const {
+  return head.kind == OrderKind::kDuty &&
+         duty_log_.preview_state(head, head.duty_words).is_closed();
 }
 
 Epoch RevocationLog::preview_epoch(const OrderHead& head) const {
@@ -206,22 +230,34 @@ StateDigest RevocationLog::compute_empty_digest() const {
 }
 
 RevocationLog::Result RevocationLog::add_order(ByteView order) {
-  const auto head = verify_order(crypto_, root_key_, order);
+  auto head = parse_order(order);
   if (!head) return tl::unexpected(head.error());
+  if (head->kind == OrderKind::kDuty) {
+    if (const auto refusal = duty_log_.find_refusal(*head)) return tl::unexpected(*refusal);
+  }
+  head = verify_order(crypto_, get_signer_key(*head), order);
+  if (!head) return tl::unexpected(head.error());
+  // The signer has probably named a device that was replaced since, and must learn of that.
+  if (head->kind == OrderKind::kDuty && !has_new_id(head->duty_words))
+    return OrderOutcome::kRedundant;
+  if (head->is_evidence || would_close_duty_key(*head))
+    return tl::unexpected(OrderError::kDutyLimitExceeded);
   return add_verified_order(*head, order);
 }
 
 RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
   if (is_known_redundant(head)) return OrderOutcome::kRedundant;
   if (is_known_oversized(head)) return tl::unexpected(OrderError::kLimitExceeded);
-  if (!verify_order_head(crypto_, root_key_, head)) {
+  if (!verify_order_head(crypto_, get_signer_key(head), head)) {
     return tl::unexpected(OrderError::kBadSignature);
   }
+  if (would_close_duty_key(head)) return add_evidence(head);
   if (head.chunk_count == 1) return add_verified_order(head, head.bytes);
   store_.abandon_order();
   const bool is_written = should_write_order(head);
   const bool has_failed = is_written && (!begin_order(head) || !store_.append_chunk(head.bytes));
   RevocationState next = state_;
+  next.duty = preview_duty_summary(head, head.duty_words);
   add_order_counts(next, head, 0);
   const StateFloor floor{
       .epoch = next.epoch, .rotation_count = next.rotation_count, .id_counts = summary_.id_counts};
@@ -230,6 +266,12 @@ RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
                                 has_failed,       {floor}};
   collect_new_ids(head.ids, partial_order_->unstored);
   return OrderOutcome::kIncomplete;
+}
+
+/// Not inlined, so that the copy of the head is on the stack only during this call.
+[[gnu::noinline]] RevocationLog::Result RevocationLog::add_evidence(const OrderHead& head) {
+  const OrderChunk bytes = mark_as_evidence(head);
+  return add_verified_order(*parse_order_head(bytes), bytes);
 }
 
 RevocationLog::Result RevocationLog::add_chunk(ByteView chunk) {
@@ -311,7 +353,8 @@ void RevocationLog::refresh_state() {
   summary_.id_counts = {};
   tracker_.clear_stored_ids();
   hasher_.invalidate_all();
-  RevocationState state;
+  duty_log_.load_orders();
+  RevocationState state{.duty = duty_log_.get_state().compute_summary(crypto_)};
   visit_stored_ids(store_, [&](NodeId id) {
     summarize_id(id);
     ++state.revoked_count;
@@ -335,6 +378,7 @@ void RevocationLog::set_state(RevocationState state) {
   state.digest = hasher_.compute_digest(state, nullptr);
   if (state.digest != state_.digest) ++revision_;
   state_ = state;
+  duty_log_.drop_obsolete_orders();
   final_key_index_.scan_orders(store_, state.digest);
   summary_ = {state.epoch, state.digest, state.rotation_count, summary_.id_counts};
   speculative_write_count_ = 0;
@@ -362,6 +406,8 @@ void RevocationLog::exclude_unstored_order(const StoredOrder& order, const Revoc
     unstored.floor.count_id(id);
     unstored.insert_id(id);
   });
+  // The limit counts only stored ids, so further ones are excluded by the node's lack of a key.
+  if (!has_lost_orders_) duty_log_.exclude_ids(order);
   exclude_unstored_state(unstored);
 }
 
@@ -383,7 +429,7 @@ bool RevocationLog::has_new_id(ByteView ids) const {
 bool RevocationLog::proves_new_state(const OrderHead& head) const {
   return head.rotation_count > state_.rotation_count || head.id_count > state_.revoked_count ||
          AssignmentState(state_.assignments).add_table(head.table_id) || has_new_id(head.ids) ||
-         final_key_index_.would_gain_key(head);
+         final_key_index_.would_gain_key(head) || duty_log_.proves_new_state(head);
 }
 
 bool RevocationLog::is_known_redundant(const OrderHead& head) const {
@@ -451,7 +497,8 @@ bool RevocationLog::begin_order(const OrderHead& head) {
 /// As count_state(), or returns why `order` cannot be stored.
 tl::expected<RevocationState, OrderError> RevocationLog::evaluate_order(const StoredOrder& order) {
   // The next state has its indexed ids from RAM, and only the others from the stored orders.
-  if (store_.has_unindexed_ids() || awaited_state_) {
+  if (store_.has_unindexed_ids() || awaited_state_ ||
+      order.get_header().kind == OrderKind::kDelegation) {
     store_.drop_corrupt_orders();
   } else {
     store_.check_newest_orders();
@@ -460,7 +507,8 @@ tl::expected<RevocationState, OrderError> RevocationLog::evaluate_order(const St
   const RevocationState next = count_state(order);
   const bool is_reachable =
       next.revoked_count <= kMaxRevokedCount && to_underlying(next.epoch) <= kMaxEpoch;
-  if ((next.epoch != state_.epoch && (!is_reachable || !store_.has_capacity_for(order))) ||
+  if ((next.epoch != state_.epoch && (!is_reachable || !store_.has_capacity_for(order) ||
+                                      !duty_log_.has_capacity_for(order.get_header()))) ||
       would_hide_awaited_state(order, next)) {
     speculative_write_count_ = 0;  // The order that compacts the log may add nothing.
     if (is_reachable) exclude_unstored_order(order, next);
@@ -521,8 +569,9 @@ OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const Revocati
   visit_new_ids(order, [this](NodeId id) {
     summarize_id(id);
     hasher_.invalidate_id(id);
-    observer_.on_revocation(id);
+    if (!duty_log_.contains_id(id)) observer_.on_revocation(id);
   });
+  duty_log_.apply_order(order, observer_);
   const bool has_stored_ids = next.revoked_count - state_.revoked_count != order.get_id_count();
   // The orders that `order` covers show which of its ids are old, so the search precedes their
   // drop.

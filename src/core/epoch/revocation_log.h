@@ -7,6 +7,7 @@
 //   may_be_revoked()    any of these may hold for; it reads no flash     asks one of the others
 #pragma once
 
+#include "core/epoch/duty_log.h"
 #include "core/epoch/final_key.h"
 #include "core/epoch/lost_id_tracker.h"
 #include "core/epoch/order.h"
@@ -44,6 +45,11 @@ class RevocationLog {
   /// Any non-const call may find corrupt orders. The state then falls to that of the intact ones.
   const RevocationState& get_state() const { return state_; }
   const FinalKeyIndex& get_final_key_index() const { return final_key_index_; }
+  const DutyLog& get_duty_log() const { return duty_log_; }
+  /// The number of ids that find_next_revoked() enumerates.
+  std::uint32_t count_revoked_ids() const {
+    return state_.revoked_count + static_cast<std::uint32_t>(duty_log_.get_ids().size());
+  }
   /// True while the state lacks an order that the node has verified: one that is corrupt, or that
   /// could not be stored. The node must then hold no key, and only fetch orders.
   bool has_lost_orders() const { return has_lost_orders_; }
@@ -96,9 +102,11 @@ class RevocationLog {
   bool may_be_revoked(NodeId id) const {
     const bool is_exact = IdBitmap::can_hold_id(id) && !has_lost_ids_;
     return (is_exact ? indexed_ids_.contains_id(id) : filter_.may_contain_id(id)) ||
-           unstored_.contains_id(id) || tracker_.is_in_awaited_bucket(id);
+           duty_log_.contains_id(id) || unstored_.contains_id(id) ||
+           tracker_.is_in_awaited_bucket(id);
   }
-  /// Returns the smallest stored id above `after`. Start an enumeration with kNoNode.
+  /// Returns the smallest id of the root or a duty key above `after`. Start an enumeration with
+  /// kNoNode.
   std::optional<NodeId> find_next_revoked(NodeId after) const;
 
   /// Returns the order whose assignment table is in force. Any non-const call invalidates it.
@@ -121,7 +129,8 @@ class RevocationLog {
   /// key.
   bool proves_new_state(const OrderHead& head) const;
 
-  /// Verifies and stores a whole encoded order. The signature is checked before redundancy.
+  /// Verifies and stores a whole encoded order. The signature is checked before redundancy. It
+  /// refuses a duty order past its key's limit, which add_head() stores as evidence.
   [[nodiscard]] Result add_order(ByteView order);
   /// Starts an order; if it verifies, it replaces one that is partly received. A stored order,
   /// or a single-chunk order that adds nothing, is kRedundant without a signature check.
@@ -167,6 +176,11 @@ class RevocationLog {
   void visit_new_ids(const StoredOrder& order, Visitor visit) const;
   /// Returns the state that `order` would produce, without its digest.
   RevocationState count_state(const StoredOrder& order) const;
+  DutySummary preview_duty_summary(const OrderHeader& header, ByteView duty_words) const;
+  const RootPublicKey& get_signer_key(const OrderHeader& header) const;
+  bool would_close_duty_key(const OrderHead& head) const;
+  Result add_evidence(const OrderHead& head);
+  std::optional<NodeId> find_next_stored_id(NodeId after) const;
   bool is_stored_id(NodeId id) const;
   bool has_new_id(ByteView ids) const;
   bool is_known_redundant(const OrderHead& head) const;
@@ -199,6 +213,7 @@ class RevocationLog {
   Observer& observer_;
   IdBitmap indexed_ids_;
   OrderStore store_;
+  DutyLog duty_log_{store_};
   StateHasher hasher_;
   LostIdTracker tracker_;
   std::uint32_t load_count_ = 0;  // The store's load count that state_ and filter_ reflect.

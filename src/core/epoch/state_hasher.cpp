@@ -10,6 +10,7 @@ constexpr std::string_view kStateLabel = "fieldmesh revocation state:";
 constexpr std::string_view kLeafLabel = "fieldmesh revocation leaf:";
 constexpr std::string_view kTreeLabel = "fieldmesh revocation tree:";
 constexpr std::string_view kAssignmentLabel = "fieldmesh assignment state:";
+constexpr std::string_view kDutyLabel = "fieldmesh delegated state:";
 
 static_assert(std::endian::native == std::endian::little, "a leaf hashes a block as bytes");
 
@@ -36,6 +37,13 @@ StateDigest bind_assignments(Crypto& crypto, const Digest& id_digest,
   if (assignments.get_epoch_increment() == 0) return take_prefix<StateDigest>(id_digest);
   return take_prefix<StateDigest>(
       crypto.compute_hash({to_bytes(kAssignmentLabel), id_digest, assignments.encode_state()}));
+}
+
+StateDigest bind_state(Crypto& crypto, const Digest& id_digest, const RevocationState& state) {
+  const StateDigest digest = bind_assignments(crypto, id_digest, state.assignments);
+  if (state.duty.epoch_increment == 0) return digest;
+  return take_prefix<StateDigest>(
+      crypto.compute_hash({to_bytes(kDutyLabel), digest, state.duty.digest}));
 }
 
 Digest compute_id_chain(Crypto& crypto, std::uint32_t rotation_count,
@@ -66,7 +74,7 @@ Digest compute_id_tree(Crypto& crypto, std::uint32_t rotation_count,
 StateDigest compute_state_digest(Crypto& crypto, const RevocationState& state,
                                  std::span<const EncodedId> ids) {
   const auto compute = ids.size() <= kMaxChainedIdCount ? compute_id_chain : compute_id_tree;
-  return bind_assignments(crypto, compute(crypto, state.rotation_count, ids), state.assignments);
+  return bind_state(crypto, compute(crypto, state.rotation_count, ids), state);
 }
 
 Digest extend_digest(Crypto& crypto, const Digest& chain, std::uint32_t rotation_count,
@@ -86,7 +94,7 @@ StateDigest StateHasher::compute_digest(const RevocationState& state,
                  ? compute_root(crypto_, state.rotation_count, preview_leaves(*new_order))
                  : compute_root(crypto_, state.rotation_count, leaves_);
   }
-  return bind_assignments(crypto_, digest, state.assignments);
+  return bind_state(crypto_, digest, state);
 }
 
 Digest StateHasher::compute_chain(std::uint32_t rotation_count, const StoredOrder* new_order,

@@ -206,7 +206,24 @@ bool StoredOrder::may_have_moved_since(std::uint16_t version, NodeId controller,
   return has_changed || !is_covered;
 }
 
+DutyWords StoredOrder::read_duty_words() const {
+  DutyWords words;
+  words.resize(header_.count_duty_bytes());
+  if (!words.empty()) read_words(0, words);
+  return words;
+}
+
+bool StoredOrder::covers_duty_words(const StoredOrder& other) const {
+  if (header_.kind != other.header_.kind) return false;
+  if (header_.duty_serial != other.header_.duty_serial)
+    return header_.kind == OrderKind::kDelegation &&
+           header_.duty_serial > other.header_.duty_serial;
+  return header_.is_evidence == other.header_.is_evidence &&
+         std::ranges::equal(read_duty_words(), other.read_duty_words());
+}
+
 bool StoredOrder::covers_order(const StoredOrder& other) const {
+  if (other.header_.kind != OrderKind::kRoot && !covers_duty_words(other)) return false;
   AssignmentState assignments;
   assignments.add_table(get_table_id());
   if (assignments.add_table(other.get_table_id())) return false;

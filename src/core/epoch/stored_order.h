@@ -53,6 +53,7 @@ class StoredOrder {
   std::optional<AssignmentGroup> read_group(std::size_t word_index) const;
   /// As read_group(), but also returns the history.
   std::optional<AssignmentGroup> read_any_group(std::size_t word_index) const;
+  bool is_in_group(const AssignmentGroup& group, NodeId id) const;
   /// Returns the table's entry for `id`.
   std::optional<NodeId> find_assignment(NodeId id) const;
   /// False if the table's history shows that no table after `version` has given `controller`
@@ -60,6 +61,8 @@ class StoredOrder {
   /// unknown.
   bool may_have_moved_since(std::uint16_t version, NodeId controller,
                             NodeId provisioned_pump) const;
+  /// As OrderHead::duty_words.
+  DutyWords read_duty_words() const;
   /// True if `other` adds nothing to this order.
   bool covers_order(const StoredOrder& other) const;
 
@@ -80,7 +83,7 @@ class StoredOrder {
   /// Returns the index of its first id, or nullopt if it is corrupt.
   std::optional<std::size_t> read_packed_chunk(std::size_t word_offset, const EncodedId& key,
                                                IdRun& ids) const;
-  bool is_in_group(const AssignmentGroup& group, NodeId id) const;
+  bool covers_duty_words(const StoredOrder& other) const;
   std::size_t get_payload_bytes(std::size_t chunk_index) const;
   LogPosition get_chunk_position(std::size_t chunk_index) const;
 

@@ -1,4 +1,4 @@
-// A node's position in the authority's hash chain.
+// A node's position in the hash chains of the authority and of the duty key.
 //
 // Each order reveals two more tokens, so a genuine token that the node has not used yet proves, for
 // the price of a hash, that the operator has signed something. It does not prove what was signed.
@@ -36,12 +36,15 @@ class TokenWindow {
 
   /// Returns the hashes that it takes to check `token` if it claims to be new, and else 0.
   int count_check_hashes(const OrderToken& token) const {
-    const int gap = newest_ ? token.index - newest_->index : 0;
+    const std::optional<OrderToken>& newest = chains_[token.is_duty_token() ? 1 : 0].newest;
+    const int gap = newest ? token.index - newest->index : 0;
     return gap > 0 && gap <= kMaxGap ? gap : 0;
   }
 
   /// Adds a token that was known before this boot. It and all earlier ones count as used.
   void restore_token(const OrderToken& token);
+  /// Replaces the duty key's chain, unless it already is that of `serial`.
+  void select_duty_chain(std::uint16_t serial, const OrderToken::Value& anchor);
   /// Adds a token from an order whose signature is verified.
   void add_signed_token(const OrderToken& token);
   /// Returns true, and adds `token` without using it, if it is genuine and newer than all others.
@@ -60,16 +63,22 @@ class TokenWindow {
   }
 
  private:
+  struct Chain {
+    std::optional<OrderToken> newest;
+    /// Element n is for the token n before the newest.
+    std::array<std::uint8_t, kWindowSize> use_counts{};
+  };
+
+  Chain& get_chain(const OrderToken& token) { return chains_[token.is_duty_token() ? 1 : 0]; }
   void advance_to(const OrderToken& token);
   bool try_use_token(const OrderToken& token, std::uint8_t max_use_count);
   bool is_predecessor(const OrderToken& earlier, OrderToken later) const;
 
   Crypto& crypto_;
   const RootPublicKey& root_key_;
-  std::optional<OrderToken> newest_;
+  std::array<Chain, 2> chains_{};
+  std::uint16_t duty_serial_ = 0;
   bool has_advanced_ = false;
-  /// Element n is for the token n before the newest.
-  std::array<std::uint8_t, kWindowSize> use_counts_{};
 };
 
 }  // namespace fieldmesh

@@ -10,6 +10,9 @@ namespace fieldmesh {
 
 /// The index of the chain's secret end. Element 0 is the anchor in identities.
 inline constexpr std::uint16_t kMaxTokenIndex = 0xFFFF;
+/// The indexes from this one on belong to the chain of the duty key, whose delegation holds this
+/// element. The authority reveals none of them.
+inline constexpr std::uint16_t kDutyAnchorIndex = 0xFFC0;
 /// Orders carry even indexes. The odd element before one announces the order without revealing
 /// its token.
 inline constexpr std::uint16_t kTokenIndexStep = 2;
@@ -20,6 +23,7 @@ struct OrderToken {
   std::uint16_t index = 0;
   Value value{};
 
+  bool is_duty_token() const { return index >= kDutyAnchorIndex; }
   bool operator==(const OrderToken&) const = default;
 };
 

@@ -1,6 +1,7 @@
 // One thief's view of its surroundings, and the primitives from which attacks build frames.
 #pragma once
 
+#include "authority/duty_key.h"
 #include "core/routing/beacon.h"
 #include "core/routing/packet.h"
 #include "core/update/update_messages.h"
@@ -100,6 +101,9 @@ class AttackContext {
   /// The last node that asked the thief for orders.
   std::optional<NodeId> last_requester;
   GroundKeys ground_keys;
+  /// From the first order of misuse_duty_key on.
+  std::optional<DutyKey> duty_key;
+  std::size_t duty_order_count = 0;
 
  private:
   void add_neighbor(NodeId id);

@@ -168,6 +168,8 @@ std::vector<Tactic> list_tactics(Attack attack) {
       return list_order_race_tactics();
     case Attack::kForgeUpdate:
       return list_update_tactics();
+    case Attack::kMisuseDutyKey:
+      return list_duty_key_tactics();
     case Attack::kFalseWake:
       return {build_false_wake};
     case Attack::kForgeReceipts:

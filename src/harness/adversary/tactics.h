@@ -40,6 +40,10 @@ AttackBurst forge_from_overheard_order(AttackContext& context, NodeId victim);
 std::vector<Tactic> list_order_replay_tactics();
 std::vector<Tactic> list_order_race_tactics();
 
+// ---- duty_attacks.cpp ----
+
+std::vector<Tactic> list_duty_key_tactics();
+
 // ---- fetch_attacks.cpp ----
 
 std::vector<Tactic> list_fetch_stalling_tactics();

@@ -80,28 +80,47 @@ void check_epoch_monotonic(const Evidence& evidence, ViolationList& violations) 
 
 void check_orders_authentic(const Evidence& evidence, ViolationList& violations) {
   std::set<NodeId> signed_ids;
-  std::uint32_t rotation_count = evidence.run.get_past_revocations().get_id_count();
+  std::uint32_t rotation_count = evidence.run.get_past_revocations().get_epoch();
   std::uint32_t table_increment = 0;
   std::set<std::uint32_t> verified_lists;
+  // An id counts twice in the epoch if both keys have revoked it.
+  std::set<NodeId> duty_ids;
+  const std::size_t duty_key_limit = evidence.run.get_scenario().history.duty_key_limit;
+  bool is_duty_key_stolen = false;
+  std::map<NodeIndex, std::set<NodeId>> misused_ids;
   for (const HistoryEvent& event : evidence.events) {
     if (event.type == EventType::kFault) {
-      const SignedOrder& order = evidence.run.get_steps()[event.value].order;
-      signed_ids.insert(order.ids.begin(), order.ids.end());
+      const Step& step = evidence.run.get_steps()[event.value];
+      const SignedOrder& order = step.order;
+      (step.uses_duty_key ? duty_ids : signed_ids).insert(order.ids.begin(), order.ids.end());
+      is_duty_key_stolen |=
+          duty_key_limit != 0 && std::ranges::count(step.attacks, Attack::kMisuseDutyKey) != 0;
+      if (step.loses_disk()) {
+        for (const NodeIndex node : step.nodes) misused_ids.erase(node);
+      }
       rotation_count = std::max(rotation_count, order.rotation_count);
       table_increment =
           std::max(table_increment, evidence.run.get_steps()[event.value].table_increment);
     }
     if (!evidence.truth.is_honest(event.node, event.time)) continue;
-    const std::size_t signed_epoch = signed_ids.size() + rotation_count + table_increment;
+    const std::size_t signed_epoch =
+        signed_ids.size() + rotation_count + table_increment +
+        (is_duty_key_stolen ? DutyState::kEpochsPerSerial - 1 : duty_ids.size());
     if (event.type == EventType::kEpoch && event.value > signed_epoch) {
       violations.add_violation("orders_authentic", event.time, evidence.field.get_id(event.node),
                                "adopted epoch {}, but the signed orders reach only epoch {}",
                                event.value, signed_epoch);
     }
-    if (event.type != EventType::kRevocation || !verified_lists.insert(event.value).second)
+    if (event.type != EventType::kRevocation ||
+        (!verified_lists.insert(event.value).second && !is_duty_key_stolen))
       continue;
     for (const NodeId id : evidence.run.get_history().get_revoked_ids(event)) {
-      if (signed_ids.contains(id)) continue;
+      if (signed_ids.contains(id) || duty_ids.contains(id)) continue;
+      // The thieves sign such orders too, and a node may apply them up to the key's limit.
+      if (is_duty_key_stolen && id <= kLastDelegatedId && !evidence.field.find_index(id)) {
+        misused_ids[event.node].insert(id);
+        if (misused_ids[event.node].size() <= duty_key_limit) continue;
+      }
       violations.add_violation("orders_authentic", event.time, evidence.field.get_id(event.node),
                                "revoked node {}, which no signed order names", id);
     }

@@ -40,7 +40,7 @@ Result<> NodeGroup::provision_nodes(const harness::ScenarioRun& run,
     const Identity identity = run.issue_identity(node);
     FIELDMESH_TRY(directory.write_identity(identity));
     const harness::PastRevocations& past = run.get_past_revocations();
-    if (past.get_id_count() == 0) continue;
+    if (past.get_epoch() == 0) continue;
     // A daemon refuses a flash image without the manifest that names its owner.
     FIELDMESH_TRY(daemon::DataDirectory::open_directory(
         directory.get_data_directory(identity.get_id()), identity));

@@ -86,6 +86,7 @@ Json describe_step(const Field& field, const Step& step) {
   for (const Attack attack : step.attacks) {
     json["attacks"].push_back(kAttackNames[to_underlying(attack)]);
   }
+  if (step.uses_duty_key) json["duty_key"] = true;
   if (step.pump_id != kNoNode) json["pump_id"] = step.pump_id;
   if (step.move_to) json["move_to"] = {step.move_to->x_m, step.move_to->y_m};
   return json;

@@ -121,7 +121,7 @@ class RotationTracer {
   /// True if the key of `entry` covers every order that the component of `node` holds.
   bool covers_orders(NodeIndex node, const KeyEntry& entry) const {
     // After an empty disk, a heal also brings the orders from before the run.
-    if (!step_.has_order() && entry.epoch < evidence_.run.get_scenario().history.revoked_count)
+    if (!step_.has_order() && entry.epoch < evidence_.run.get_past_revocations().get_epoch())
       return false;
     return std::all_of(orders_.rbegin(), orders_.rend(), [&](const HeldOrder& order) {
       return order.hold_times[phase_.components[node]] == kMaxTime ||

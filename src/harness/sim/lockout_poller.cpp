@@ -1,5 +1,6 @@
 #include "harness/sim/lockout_poller.h"
 
+#include "daemon/duty_checks.h"
 #include "daemon/summary_methods.h"
 #include "host/assignment_map.h"
 
@@ -15,6 +16,7 @@ client::Json list_pump_revocations(const PumpNode& pump) {
   const auto order = log.find_assignment_order();
   return {{"epoch", log.get_state().epoch},
           {"revoked", ids},
+          {"unproven", daemon::list_unproven_ids(log)},
           {"assignments", encode_assignments(order ? read_assignments(*order) : AssignmentMap{})}};
 }
 

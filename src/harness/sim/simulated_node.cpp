@@ -33,7 +33,7 @@ SimulatedNode::SimulatedNode(Region& region, NodeIndex index, LocalIndex local_i
                  radio::kMaxDriftPpb),
       identity_(world_.run.issue_identity(index)) {
   const PastRevocations& past = world_.run.get_past_revocations();
-  if (past.get_id_count() != 0) disk_.restore_image({past.get_flash()}, /*tear_seed=*/0);
+  if (past.get_epoch() != 0) disk_.restore_image({past.get_flash()}, /*tear_seed=*/0);
 }
 
 DropCounts SimulatedNode::get_drop_counts() const {

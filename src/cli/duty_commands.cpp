@@ -1,0 +1,185 @@
+// fieldmesh authority delegate, take-over and cancel-duty-key.
+
+#include <iostream>
+
+#include "authority/duty_key_file.h"
+#include "authority/order_list.h"
+#include "cli/authority_options.h"
+#include "cli/commands.h"
+#include "cli/order_report.h"
+
+namespace fieldmesh {
+namespace {
+
+struct DutyOptions {
+  AuthorityOptions authority;
+  std::string order_list_file;
+  std::string order_file;
+  bool is_confirmed = false;
+};
+
+struct DelegateOptions : DutyOptions {
+  std::string key_file;
+  std::uint32_t id_limit = 0;
+  PassphraseSource duty_passphrase = make_duty_passphrase_source();
+};
+
+/// The orders of one command, of which the first may take over the duty key's ids.
+struct Signing {
+  Authority authority;
+  std::vector<SignedOrder> orders;
+  NodeIdSet taken_ids;
+};
+
+/// Adds the duty orders of `--orders` to `state`, and returns the ids that the root must revoke.
+Result<NodeIdSet> adopt_duty_ids(const DutyOptions& options, AuthorityState& state) {
+  const std::span<const NodeId> known_ids = state.ledger.get_duty().state.get_ids();
+  NodeIdSet ids(known_ids.begin(), known_ids.end());
+  std::erase_if(ids, [&](NodeId id) { return state.ledger.get_revoked_ids().contains(id); });
+  if (options.order_list_file.empty()) return ids;
+  FIELDMESH_TRY_ASSIGN(const NodeRecords node, adopt_duty_orders(options.order_list_file, state));
+  ids.insert(node.duty_ids.begin(), node.duty_ids.end());
+  if (!node.unverified_duty_ids.empty()) {
+    std::cerr << fmt::format(
+        "WARNING: an earlier duty key has revoked ids {} at that node. Check them, and run "
+        "`fieldmesh revoke` for them.\n",
+        fmt::join(node.unverified_duty_ids, ", "));
+  }
+  return ids;
+}
+
+/// Asks to confirm `action` and the revocation of `ids`, and signs the latter.
+Result<Signing> take_over_ids(const DutyOptions& options, AuthorityState& state,
+                              const NodeIdSet& ids, const std::string& action) {
+  FIELDMESH_TRY(check_order_file(options.order_file));
+  const OrderIntent intent{.revoked_ids = ids};
+  OrderPreview preview;
+  if (!ids.empty()) {
+    const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+    FIELDMESH_TRY_ASSIGN(preview, preview_order(registry, state.ledger, intent));
+    preview.text += '\n';
+  }
+  FIELDMESH_TRY(confirm_order(state, preview.text + action, options.is_confirmed));
+  FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
+  Signing signing{std::move(authority), {}, ids};
+  if (!ids.empty()) {
+    FIELDMESH_TRY_ASSIGN(signing.orders.emplace_back(), sign_intent(signing.authority, intent));
+  }
+  record_listed_ids(state, preview.listed_ids);
+  return signing;
+}
+
+Result<> finish_signing(const DutyOptions& options, AuthorityStore& store, const Signing& signing,
+                        Output& output) {
+  OrderLedger& ledger = store.get_state().ledger = signing.authority.get_ledger();
+  FIELDMESH_TRY(store.save_state());
+  return emit_orders(output, signing.orders, ledger, options.order_file,
+                     {{"revoked_ids", signing.taken_ids},
+                      {"duty_key_serial", ledger.get_duty().state.get_serial()}});
+}
+
+Result<> run_delegate(const DelegateOptions& options, Output& output) {
+  FIELDMESH_TRY(check_order_file(options.key_file));
+  if (std::filesystem::absolute(options.key_file).lexically_normal() ==
+      std::filesystem::absolute(options.order_file.empty() ? "/" : options.order_file)
+          .lexically_normal())
+    return make_input_error("--output must differ from the key file {}", options.key_file);
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_current_store());
+  AuthorityState& state = store.get_state();
+  NodeIdSet pump_ids;
+  NodeId last_id = kNoNode;
+  for (const Site& site : state.sites) {
+    if (site.role == Role::kController) last_id = std::max(last_id, site.id);
+    if (site.role != Role::kPump) continue;
+    pump_ids.insert(site.id);
+    // Its revocation may not have been submitted.
+    pump_ids.insert(site.replaced_ids.begin(), site.replaced_ids.end());
+  }
+  if (last_id == kNoNode) return make_input_error("the authority has provisioned no controller");
+  FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, adopt_duty_ids(options, state));
+  FIELDMESH_TRY_ASSIGN(
+      Signing signing,
+      take_over_ids(options, state, ids,
+                    fmt::format("The new duty key can revoke {} controller(s) with ids up to {}, "
+                                "and no pump. It replaces any earlier duty key.",
+                                options.id_limit, last_id)));
+  FIELDMESH_TRY_ASSIGN(const std::string passphrase,
+                       options.duty_passphrase.read_passphrase(PassphraseUse::kCreate));
+
+  SystemEntropy entropy;
+  const auto secret = entropy.generate_array<DutySecret>();
+  DutyKeyFile file{.root_key = state.root_key};
+  FIELDMESH_TRY_ASSIGN(file.sealed_secret, seal_duty_secret(secret, passphrase, entropy));
+  const Delegation delegation =
+      DutyKey(secret, state.root_key).make_delegation(options.id_limit, last_id);
+  FIELDMESH_TRY_ASSIGN(signing.orders.emplace_back(),
+                       signing.authority.sign_delegation(delegation, pump_ids));
+  file.record = signing.authority.get_ledger().get_duty();
+  FIELDMESH_TRY(save_duty_key_file(options.key_file, file, /*may_overwrite=*/false));
+  FIELDMESH_TRY(finish_signing(options, store, signing, output));
+  if (!output.is_json()) {
+    std::cerr << fmt::format("Wrote the duty key to {}. It works once the order is submitted.\n",
+                             options.key_file);
+  }
+  return {};
+}
+
+Result<> run_take_over(const DutyOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, adopt_duty_ids(options, store.get_state()));
+  if (ids.empty())
+    return make_input_error("{} has no order of the last duty key", options.order_list_file);
+  FIELDMESH_TRY_ASSIGN(const Signing signing,
+                       take_over_ids(options, store.get_state(), ids,
+                                     "The duty key keeps what remains of its limit."));
+  return finish_signing(options, store, signing, output);
+}
+
+Result<> run_cancel(const DutyOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  AuthorityState& state = store.get_state();
+  FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, adopt_duty_ids(options, state));
+  if (state.ledger.get_duty().state.get_serial() == 0) {
+    return make_input_error(
+        "this authority knows of no duty key; if another copy has issued one, pass --orders");
+  }
+  FIELDMESH_TRY_ASSIGN(Signing signing,
+                       take_over_ids(options, state, ids, "The order cancels the duty key."));
+  FIELDMESH_TRY_ASSIGN(signing.orders.emplace_back(), signing.authority.sign_delegation({}));
+  return finish_signing(options, store, signing, output);
+}
+
+/// Returns the option --orders.
+CLI::Option* add_duty_options(CLI::App& command, DutyOptions& options) {
+  command.add_flag("-y,--yes", options.is_confirmed, "Do not ask for confirmation");
+  add_order_file_option(command, options.order_file);
+  options.authority.add_options(command);
+  return command
+      .add_option("--orders", options.order_list_file,
+                  "The output of `fieldmesh orders`, if a duty key has been used")
+      ->type_name("FILE");
+}
+
+}  // namespace
+
+void add_duty_commands(CLI::App& group) {
+  CLI::App& delegate = *group.add_subcommand(
+      "delegate", "Issue a duty key, which can revoke a few controllers without the root key");
+  DelegateOptions& options = bind_action(delegate, run_delegate);
+  delegate.add_option("file", options.key_file, "The new file for the duty key")->required();
+  delegate.add_option("--limit", options.id_limit, "The most controllers that it can revoke")
+      ->required()
+      ->transform(strip_leading_zeros)
+      ->check(CLI::Range(std::size_t{1}, kMaxDutyIdCount));
+  options.duty_passphrase.add_option(delegate);
+  add_duty_options(delegate, options);
+
+  CLI::App& take_over = *group.add_subcommand(
+      "take-over", "Record what the duty key has revoked, and sign it with the root key");
+  add_duty_options(take_over, bind_action(take_over, run_take_over))->required();
+  CLI::App& cancel = *group.add_subcommand(
+      "cancel-duty-key", "Sign an order that ends the duty key; its revocations stay");
+  add_duty_options(cancel, bind_action(cancel, run_cancel));
+}
+
+}  // namespace fieldmesh
