@@ -34,6 +34,14 @@ std::vector<Site> list_field_sites(const Field& field) {
   return sites;
 }
 
+std::map<NodeId, NodeId> list_field_pumps(const Field& field) {
+  std::map<NodeId, NodeId> pump_ids;
+  for (NodeIndex node = 0; node < field.get_node_count(); ++node) {
+    if (!field.is_pump(node)) pump_ids[field.get_id(node)] = field.get_id(field.get_pump(node));
+  }
+  return pump_ids;
+}
+
 client::LockoutQuery make_lockout_query(const ScenarioRun& run) {
   std::set<NodeId> ids;
   std::uint32_t rotation_count = 0;

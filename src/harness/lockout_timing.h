@@ -10,6 +10,8 @@ namespace fieldmesh::harness {
 bool starts_lockout_query(const Step& step);
 /// The site list of the field.
 std::vector<Site> list_field_sites(const Field& field);
+/// The pump of each controller in that list.
+std::map<NodeId, NodeId> list_field_pumps(const Field& field);
 /// Returns the query for the state with every order up to the last step that `run` has taken.
 client::LockoutQuery make_lockout_query(const ScenarioRun& run);
 /// Polls get rarer as a query ages, so a time is late by at most 20 ms or 1%.

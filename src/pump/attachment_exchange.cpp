@@ -46,14 +46,22 @@ void AttachmentExchange::require_content(const AttachmentId& id, NodeId source) 
     start_download(id, downloads_[id], source);
 }
 
+void AttachmentExchange::pin_contents(std::vector<ByteVector> contents) {
+  pinned_ids_.clear();
+  for (ByteVector& content : contents) pinned_ids_.insert(add_content(std::move(content)));
+}
+
 void AttachmentExchange::retain_only(const std::set<AttachmentId>& ids) {
-  const auto is_unused = [&ids](const auto& entry) { return !ids.contains(entry.first); };
+  const auto is_unused = [&](const auto& entry) {
+    return !ids.contains(entry.first) && !pinned_ids_.contains(entry.first);
+  };
   std::erase_if(contents_, is_unused);
   std::erase_if(downloads_, is_unused);
 }
 
 void AttachmentExchange::start_download(const AttachmentId& id, Download& download, NodeId source) {
-  const auto transfer_time = static_cast<int>(count_chunks(id)) * get_chunk_interval();
+  const auto transfer_time = static_cast<int>(count_chunks(id)) * kLinkSegmentFrameTimes *
+                             context_.network.get_frame_time();
   download = {.source = source,
               .expires_at = context_.clock.get_time() + kSourceTimeout + 2 * transfer_time};
 }
@@ -128,6 +136,7 @@ Instant AttachmentExchange::run_download(const AttachmentId& id, Download& downl
   // While chunks arrive, the request probably waits behind another.
   const Instant idle_at = peers_[download.source].received_at + link.get_timeout(0);
   if (download.request_at != Instant{} && now < idle_at) return download.request_at = idle_at;
+  if (now < link.get_send_time()) return link.get_send_time();
   std::uint16_t first_index = 0;
   while (download.chunks.contains(first_index)) ++first_index;
   link.queue_message(AttachmentRequest{get_attachment_key(id), first_index});
@@ -137,7 +146,7 @@ Instant AttachmentExchange::run_download(const AttachmentId& id, Download& downl
 Instant AttachmentExchange::run_upload(SummaryLink& link, Peer& peer) {
   const Instant now = context_.clock.get_time();
   if (peer.requests.empty() || link.has_queued_segment()) return kNever;
-  if (now < peer.send_at) return peer.send_at;
+  if (now < link.get_send_time()) return link.get_send_time();
   for (auto request = peer.requests.begin(); request != peer.requests.end();) {
     const auto content = find_by_key(contents_, request->key);
     if (content == contents_.end()) {
@@ -148,7 +157,7 @@ Instant AttachmentExchange::run_upload(SummaryLink& link, Peer& peer) {
       Reader reader(ByteView(content->second).subspan(request->first_index * kChunkBytes));
       link.queue_message(AttachmentChunk{request->key, request->first_index++,
                                          reader.read_buffer<ByteBuffer<kChunkBytes>>()});
-      return peer.send_at = now + get_chunk_interval();
+      return now;
     }
   }
   return kNever;

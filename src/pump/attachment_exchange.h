@@ -18,6 +18,8 @@ class AttachmentExchange {
   AttachmentId add_content(ByteVector content);
   /// Starts a transfer from `source` unless there is one, or the content.
   void require_content(const AttachmentId& id, NodeId source);
+  /// Replaces the contents that retain_only() keeps in any case.
+  void pin_contents(std::vector<ByteVector> contents);
   void retain_only(const std::set<AttachmentId>& ids);
 
   void handle_request(NodeId peer, const AttachmentRequest& request);
@@ -38,7 +40,6 @@ class AttachmentExchange {
   struct Peer {
     /// A request waits here until this pump has the content.
     std::deque<AttachmentRequest> requests;
-    Instant send_at{};
     Instant received_at{};
   };
 
@@ -46,13 +47,11 @@ class AttachmentExchange {
   void change_source(const AttachmentId& id, Download& download);
   Instant run_download(const AttachmentId& id, Download& download);
   Instant run_upload(SummaryLink& link, Peer& peer);
-  Duration get_chunk_interval() const {
-    return kChunkFrameTimes * context_.network.get_frame_time();
-  }
 
   const TransportContext& context_;
   SummaryLinks& links_;
   std::map<AttachmentId, ByteVector> contents_;
+  std::set<AttachmentId> pinned_ids_;
   std::map<AttachmentId, Download> downloads_;
   std::map<NodeId, Peer> peers_;
 };

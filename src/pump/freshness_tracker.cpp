@@ -21,7 +21,7 @@ void FreshnessTracker::add_pump(NodeId pump_id) {
   // A roll call that is still repeated reaches this pump too.
   if (roll_call_at_ > peer.received_at - get_timeout()) {
     peer.contact.challenged_at = roll_call_at_;
-    peer.renew_at = peer.received_at + get_timeout();
+    peer.renewed_at = peer.received_at;
   }
 }
 
@@ -30,7 +30,7 @@ Duration FreshnessTracker::get_timeout() const {
   for (const NodeId id : context_.network.list_reachable_pumps())
     round_trip = std::max(round_trip, context_.network.estimate_round_trip(id));
   // The two farthest pumps are at most twice as far apart as either is from a landmark.
-  return std::clamp(2 * round_trip + 2 * static_cast<int>(peers_.size()) * kPublishIntervalPerPump,
+  return std::clamp(2 * round_trip + 2 * (get_pump_count() - 1) * kPublishIntervalPerPump,
                     kMinChallengeTimeout, kMaxChallengeTimeout);
 }
 
@@ -40,7 +40,7 @@ void FreshnessTracker::handle_summary(const SignedSummary& summary) {
     peer.contact.heard_at.reset();
     peer.challenge_serial.reset();
     peer.renewal_count = 0;
-    if (peer.version != 0) peer.renew_at = {};  // The new boot may have missed the challenge.
+    if (peer.version != 0) peer.renewed_at.reset();  // The new boot may have missed the challenge.
   }
   update_bound(peer, summary.summary);
   record_challenge(peer, summary);
@@ -119,8 +119,7 @@ void FreshnessTracker::start_roll_call() {
 void FreshnessTracker::run_timers() {
   const Instant now = context_.clock.get_time();
   const Duration timeout = get_timeout();
-  const Duration heartbeat_interval =
-      static_cast<int>(peers_.size() + 1) * kHeartbeatIntervalPerPump;
+  const Duration heartbeat_interval = get_pump_count() * kHeartbeatIntervalPerPump;
   for (auto& [id, peer] : peers_) {
     PumpContact& contact = peer.contact;
     const bool is_exact = contact.heard_at > peer.received_at - timeout;
@@ -128,8 +127,10 @@ void FreshnessTracker::run_timers() {
     // After the first attempt, only a new summary shows that another may succeed.
     const bool may_answer = !contact.challenged_at || peer.received_at > contact.challenged_at ||
                             peer.renewal_count < 2;
-    if (!is_exact && may_answer && now >= peer.renew_at) {
-      peer.renew_at = now + compute_backoff(timeout, peer.renewal_count++, 1h);
+    const Duration backoff = compute_backoff(timeout, std::max(peer.renewal_count, 1U) - 1, 1h);
+    if (!is_exact && may_answer && peer.renewed_at <= now - backoff) {
+      peer.renewed_at = now;
+      ++peer.renewal_count;
       // A repetition does not make an overdue pump look newly asked.
       const std::optional<Instant> first_challenged_at = contact.challenged_at;
       start_challenge(peer);

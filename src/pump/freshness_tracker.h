@@ -29,6 +29,11 @@ class FreshnessTracker {
   void add_pump(NodeId pump_id);
   void remove_pump(NodeId pump_id) { peers_.erase(pump_id); }
   const PumpContact& get_contact(NodeId pump_id) const { return peers_.at(pump_id).contact; }
+  void set_listed_pump_count(int count) { listed_pump_count_ = count; }
+  /// Includes this pump, and the listed ones that it has not heard of yet.
+  int get_pump_count() const {
+    return std::max(static_cast<int>(peers_.size()) + 1, listed_pump_count_);
+  }
   /// The longest time that the answer to a challenge takes, given the pumps' rate limit.
   Duration get_timeout() const;
 
@@ -63,7 +68,8 @@ class FreshnessTracker {
     Instant answer_due_at{};
     /// The first roll call that it has not answered.
     std::optional<Instant> expected_since;
-    Instant renew_at{};
+    /// When the last attempt to get an exact bound began.
+    std::optional<Instant> renewed_at;
     unsigned renewal_count = 0;
   };
 
@@ -78,8 +84,10 @@ class FreshnessTracker {
   std::deque<std::pair<SummaryToken, Instant>> own_tokens_;
   std::uint8_t challenge_serial_ = 0;
   std::optional<Instant> roll_call_at_;
-  bool is_roll_call_due_ = false;
-  bool has_new_challenge_ = false;
+  int listed_pump_count_ = 0;
+  /// A new boot needs an echo from every pump.
+  bool is_roll_call_due_ = true;
+  bool has_new_challenge_ = true;
   bool has_new_echo_ = false;
 };
 

@@ -57,12 +57,14 @@ class PumpTransport {
   void handle_restore();
   /// Takes FarmRecords::provisioned_pumps, which stand in until each controller's first report.
   void set_listed_pumps(const std::map<NodeId, NodeId>& pumps) {
-    listed_pumps_ = latest_listed_pumps_ = pumps;
+    listed_pumps_ = pumps;
+    update_listed_pumps(pumps);
   }
   /// Takes those of a site list that has changed since the start. They only decide whether
-  /// another pump's report of an unheard controller counts.
+  /// another pump's report of an unheard controller counts, and save the exchange of tables.
   void update_listed_pumps(std::map<NodeId, NodeId> pumps) {
     latest_listed_pumps_ = std::move(pumps);
+    summaries_.set_listed_pumps(latest_listed_pumps_);
   }
   [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
                                                                 ByteView payload,

@@ -25,6 +25,20 @@ SummaryExchange::SummaryExchange(const PumpContext& context, SummarySource sourc
   });
 }
 
+void SummaryExchange::set_listed_pumps(const std::map<NodeId, NodeId>& pump_ids) {
+  std::map<NodeId, ConfirmationTable> tables;
+  for (const auto& [id, pump_id] : pump_ids) {
+    if (pump_id != kNoNode) tables[pump_id].push_back({id});
+  }
+  std::vector<ByteVector> contents;
+  contents.reserve(tables.size());
+  for (const auto& [pump_id, table] : tables) contents.push_back(encode_table_changes({}, table));
+  overlay_.get_attachments().pin_contents(std::move(contents));
+  freshness_.set_listed_pump_count(static_cast<int>(tables.size()));
+  publisher_.set_listed_table(std::move(tables[own_report_.pump_id]));
+  handle_attachment();
+}
+
 void SummaryExchange::handle_segment(NodeId origin, ByteView segment) {
   overlay_.handle_segment(origin, segment);
 }
@@ -206,7 +220,7 @@ void SummaryExchange::run_timers() {
     has_new_ids_ = false;
     publisher_.set_missing_ids(list_missing_ids());
   }
-  publisher_.run_timers(static_cast<int>(peers_.size()) + 1);
+  publisher_.run_timers();
   overlay_.run_timers();
 }
 

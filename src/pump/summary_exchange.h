@@ -38,6 +38,9 @@ class SummaryExchange final : private OverlayListener {
   SummaryExchange(const SummaryExchange&) = delete;
   SummaryExchange& operator=(const SummaryExchange&) = delete;
 
+  /// Takes the pump of each controller in the site list. Most tables differ little from that list,
+  /// so pumps that have the same one exchange only the differences.
+  void set_listed_pumps(const std::map<NodeId, NodeId>& pump_ids);
   void handle_segment(NodeId origin, ByteView segment);
   void handle_state_change();
   void run_timers();

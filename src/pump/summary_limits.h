@@ -21,7 +21,15 @@ inline constexpr Duration kMaxSummaryDelay = 31s;
 inline constexpr Duration kPublishIntervalPerPump = 250ms;
 inline constexpr Duration kStatusIntervalPerPump = 5s;
 inline constexpr Duration kHeartbeatIntervalPerPump = 20s;
+/// An unstable table that needs new attachments waits for these, if they exceed the two above.
+inline constexpr Duration kTableStableTimePerPump = 250ms;
+inline constexpr Duration kMaxTableDelayPerPump = 2s;
+/// A burst has this many summaries, as far as their intervals fit into kMaxPublishBurstTime.
 inline constexpr int kPublishBurstCount = 3;
+inline constexpr Duration kMaxPublishBurstTime = 6s;
+/// The interval doubles with 4 fragments, and so on up to this, which leaves a challenge time to
+/// be answered.
+inline constexpr Duration kMaxPublishInterval = 45s;
 /// Larger changes to a table go into its attachments: those beyond one fragment once they are
 /// stable, and those beyond three fragments always.
 inline constexpr std::size_t kMaxStableChangeBytes = 28;
@@ -46,10 +54,16 @@ inline constexpr Duration kLinkTimeout = 65s;
 /// The bounds of a link's retransmission timeout, which the route's round trip is added to.
 inline constexpr Duration kMinSummaryTimeout = 1s;
 inline constexpr Duration kMaxSummaryTimeout = 30s;
-/// Acknowledgements wait this long for others to share their segment.
-inline constexpr Duration kVersionListDelay = 700ms;
-/// A link sends one chunk of an attachment in this many frame times.
-inline constexpr int kChunkFrameTimes = 20;
+/// Acknowledgements wait for the longer of these times for others to share their segment.
+inline constexpr Duration kMinVersionListDelay = 700ms;
+inline constexpr Duration kVersionListDelayPerPump = 60ms;
+/// Beyond a burst, a link sends one segment in this many frame times, but for urgent summaries.
+/// That is about a tenth of what a path carries.
+inline constexpr int kLinkSegmentFrameTimes = 40;
+inline constexpr int kLinkBurstCount = 16;
+/// With more pumps, an urgent summary takes only the tree, because N summaries on every link would
+/// saturate the pumps' radios for seconds.
+inline constexpr std::size_t kMaxFloodingPumpCount = 16;
 /// How long the direct link to an overdue pump is tried, and how long until the next attempt. Its
 /// route may take a search of the whole mesh.
 inline constexpr Duration kDirectLinkTime = 2min;

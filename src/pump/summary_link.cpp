@@ -18,7 +18,18 @@ SummaryLink::SummaryLink(const TransportContext& context, const KnownPumps& pump
       created_at_(context.clock.get_time()) {}
 
 void SummaryLink::set_role(LinkRole role) {
-  if (std::exchange(role_, role) != role) list_at_ = {};
+  const LinkRole previous_role = std::exchange(role_, role);
+  if (previous_role == role) return;
+  list_at_ = {};
+  if (previous_role == LinkRole::kBackup && role == LinkRole::kPrimary) expedite_first_pushes();
+}
+
+void SummaryLink::expedite_first_pushes() {
+  for (auto& [pump_id, push] : pushes_) {
+    const auto pump = pumps_.find(pump_id);
+    if (push.attempt_count == 0 && pump != pumps_.end())
+      push.due_at = std::min(push.due_at, std::max(get_time(), pump->second.forward_at));
+  }
 }
 
 bool SummaryLink::has_failed() const {
@@ -65,7 +76,9 @@ std::optional<LinkMessage> SummaryLink::open_message(ByteView segment) {
   is_loss_reported_ = false;
   contact_attempt_count_ = 0;
   const auto* list = std::get_if<VersionList>(&message->body);
-  if (list != nullptr) peer_role_ = list->role;
+  if (list != nullptr && std::exchange(peer_role_, list->role) == LinkRole::kBackup &&
+      peer_role_ == LinkRole::kPrimary)
+    expedite_first_pushes();
   if (std::exchange(peer_link_id_, message->link_id) != message->link_id) {
     peer_versions_.clear();
     restart_link();
@@ -122,18 +135,19 @@ void SummaryLink::handle_introduction(bool is_request) {
 
 void SummaryLink::schedule_version(NodeId pump_id) {
   unlisted_ids_.insert(pump_id);
-  list_at_ = std::min(list_at_, get_time() + kVersionListDelay);
+  list_at_ = std::min(list_at_, get_time() + get_list_delay());
 }
 
 void SummaryLink::schedule_summary(NodeId pump_id) {
   if (!is_selected()) return;
   const KnownPump& pump = pumps_.at(pump_id);
-  const bool is_eager =
-      std::max(role_, peer_role_) == LinkRole::kPrimary || pump.latest->summary.is_urgent;
+  const bool is_urgent = pump.latest->summary.is_urgent && takes_urgent_summaries();
+  const bool is_eager = is_primary() || is_urgent;
   // The summary itself tells the peer that this pump has it.
   if (!is_eager || peer_versions_[pump_id] >= pump.get_version()) schedule_version(pump_id);
-  const Instant due_at = std::max(get_time(), pump.forward_at) + (is_eager ? 0s : get_timeout(1));
-  if (pump.latest->summary.is_urgent && pump.forward_at <= get_time()) {
+  const Instant due_at =
+      std::max(get_time(), pump.forward_at) + (is_eager ? 0s : get_list_delay() + get_timeout(1));
+  if (is_urgent && pump.forward_at <= get_time()) {
     pushes_[pump_id] = {};  // Ahead of all others.
     return;
   }
@@ -177,11 +191,12 @@ Instant SummaryLink::queue_next_push() {
       std::ranges::min_element(pushes_, {}, [](const auto& entry) { return entry.second.due_at; });
   if (next == pushes_.end()) return kNever;
   auto& [pump_id, push] = *next;
-  if (push.due_at > get_time()) return push.due_at;
+  const Instant send_at = push.is_urgent() ? push.due_at : std::max(push.due_at, get_send_time());
+  if (send_at > get_time()) return send_at;
   if (peer_versions_[pump_id] == 0 && pump_id != peer_id_)
     queue_introduction(pump_id, /*is_request=*/false);
   queue_summary(pumps_.at(pump_id));
-  push.due_at = get_time() + kVersionListDelay + get_timeout(push.attempt_count++);
+  push.due_at = get_time() + get_list_delay() + get_timeout(push.attempt_count++);
   return get_time();
 }
 
@@ -193,7 +208,7 @@ void SummaryLink::queue_introduction(NodeId pump_id, bool is_request) {
   }
   PumpIntroduction introduction = pumps_.at(pump_id).introduction;
   introduction.is_request = is_request;
-  if (queue_.size() < kMaxLinkQueueSize) queue_.push_back(encode_introduction(introduction));
+  queue_segment(encode_introduction(introduction));
 }
 
 void SummaryLink::queue_version_lists() {
@@ -208,12 +223,11 @@ void SummaryLink::queue_version_lists() {
 }
 
 void SummaryLink::queue_summary(const KnownPump& pump) {
-  constexpr std::size_t kFragmentBytes = SummaryFragment::kMaxContentBytes;
   const ByteView bytes = pump.latest->bytes;
   SummaryFragment fragment{
       .pump_id = pump.latest->summary.pump_id,
       .version = pump.get_version(),
-      .count = static_cast<std::uint8_t>((bytes.size() + kFragmentBytes - 1) / kFragmentBytes)};
+      .count = static_cast<std::uint8_t>(SummaryFragment::count_fragments(bytes.size()))};
   for (Reader reader(bytes); fragment.index < fragment.count; ++fragment.index) {
     fragment.content = reader.read_buffer<decltype(fragment.content)>();
     queue_message(fragment);
@@ -221,8 +235,16 @@ void SummaryLink::queue_summary(const KnownPump& pump) {
 }
 
 void SummaryLink::queue_message(LinkMessage::Body body) {
-  if (prepare_codec() && queue_.size() < kMaxLinkQueueSize)
-    queue_.push_back(codec_->seal_message({link_id_, std::move(body)}));
+  if (prepare_codec()) queue_segment(codec_->seal_message({link_id_, std::move(body)}));
+}
+
+void SummaryLink::queue_segment(const Segment& segment) {
+  if (queue_.size() >= kMaxLinkQueueSize) return;
+  queue_.push_back(segment);
+  // Segments that do not wait for the bucket cannot hold the others up for long.
+  const Instant now = get_time();
+  bucket_full_at_ = std::min(std::max(bucket_full_at_, now) + get_segment_interval(),
+                             now + 2 * kLinkBurstCount * get_segment_interval());
 }
 
 void SummaryLink::send_queued_segment() {

@@ -40,6 +40,13 @@ class SummaryLink {
   /// Returns true once each time that a selected link times out.
   bool take_loss();
   Duration get_timeout(unsigned attempt_count) const;
+  Duration get_segment_interval() const {
+    return kLinkSegmentFrameTimes * context_.network.get_frame_time();
+  }
+  /// The earliest time for a segment that can wait.
+  Instant get_send_time() const {
+    return bucket_full_at_ - kLinkBurstCount * get_segment_interval();
+  }
 
   /// Authenticates `segment`, and records what it says about the peer.
   std::optional<LinkMessage> open_message(ByteView segment);
@@ -62,6 +69,8 @@ class SummaryLink {
   struct Push {
     Instant due_at{};
     unsigned attempt_count = 0;
+
+    bool is_urgent() const { return due_at == Instant{}; }
   };
   struct Assembly {
     SummaryVersion version = 0;
@@ -72,6 +81,17 @@ class SummaryLink {
   bool is_selected() const {
     return role_ != LinkRole::kNone || (peer_role_ != LinkRole::kNone && is_alive());
   }
+  bool is_primary() const { return std::max(role_, peer_role_) == LinkRole::kPrimary; }
+  bool takes_urgent_summaries() const {
+    return is_primary() || pumps_.size() <= kMaxFloodingPumpCount;
+  }
+  Duration get_list_delay() const {
+    return std::max(kMinVersionListDelay,
+                    static_cast<int>(pumps_.size()) * kVersionListDelayPerPump);
+  }
+  /// Gives the peer the summaries that have waited while the link was a backup.
+  void expedite_first_pushes();
+  void queue_segment(const Segment& segment);
   bool prepare_codec();
   void restart_link();
   void schedule_version(NodeId pump_id);
@@ -101,6 +121,8 @@ class SummaryLink {
   /// When the next VersionList is due.
   Instant list_at_ = kNever;
   std::deque<Segment> queue_;
+  /// When the token bucket of segments is full again.
+  Instant bucket_full_at_{};
 };
 
 }  // namespace fieldmesh

@@ -30,6 +30,10 @@ struct SummaryFragment {
   std::uint8_t index = 0;
   std::uint8_t count = 0;
   ByteBuffer<kMaxContentBytes> content;
+
+  static std::size_t count_fragments(std::size_t summary_size) {
+    return (summary_size + kMaxContentBytes - 1) / kMaxContentBytes;
+  }
 };
 
 /// How the sender has selected the link. A link lasts while either end selects it.

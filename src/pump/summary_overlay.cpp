@@ -31,10 +31,6 @@ bool SummaryOverlay::has_live_link() const {
   return std::ranges::any_of(links_, [](const auto& entry) { return entry.second.is_alive(); });
 }
 
-Duration SummaryOverlay::get_publish_interval() const {
-  return static_cast<int>(pumps_.size()) * kPublishIntervalPerPump;
-}
-
 void SummaryOverlay::handle_segment(NodeId origin, ByteView segment) {
   if (origin == context_.identity.get_id()) return;
   run_at_ = {};
@@ -86,7 +82,7 @@ void SummaryOverlay::handle_fragment(SummaryLink& link, const SummaryFragment& f
 void SummaryOverlay::store_summary(SignedSummary summary, NodeId source) {
   const NodeId pump_id = summary.summary.pump_id;
   KnownPump& pump = pumps_.at(pump_id);
-  const Duration interval = get_publish_interval() / 2;
+  const Duration interval = static_cast<int>(pumps_.size()) * kPublishIntervalPerPump / 2;
   const Instant now = context_.clock.get_time();
   Instant& full_at = buckets_[pump_id];
   // A summary that replaces a waiting one takes its token.

@@ -41,8 +41,6 @@ class SummaryOverlay {
   const SignedSummary* find_summary(NodeId pump_id) const;
   AttachmentExchange& get_attachments() { return attachments_; }
   bool has_live_link() const;
-  /// The least time between two summaries of one pump, beyond a burst.
-  Duration get_publish_interval() const;
 
  private:
   SummaryLink& get_or_create_link(NodeId pump_id);

@@ -97,6 +97,7 @@ void SummaryPublisher::refresh_table() {
   if (snapshot_ && is_snapshot_restored_) table = restore_contacts(table, *snapshot_);
   if (std::exchange(table_digest_, digest_) != digest_ || table != table_) {
     table_ = std::move(table);
+    change_size_ = encode_table_changes(patched_table_, table_).size();
     ++table_revision_;
     table_changed_at_ = now;
     if (!outdated_since_) outdated_since_ = now;
@@ -143,48 +144,61 @@ void SummaryPublisher::solicit_confirmations() {
     solicit_at_ = kNever;
 }
 
-void SummaryPublisher::refresh_status(int pump_count) {
+void SummaryPublisher::refresh_status() {
   const bool has_host_change = host_status_ != status_.host;
   if (is_status_due_ || (get_time() < status_at_ && !has_host_change)) return;
-  status_at_ = get_time() + pump_count * kStatusIntervalPerPump;
+  status_at_ = get_time() + freshness_.get_pump_count() * kStatusIntervalPerPump;
   is_status_due_ = build_status() != status_;
 }
 
 bool SummaryPublisher::is_table_due() const {
   if (!outdated_since_) return false;
   const Instant now = get_time();
-  // Most changes of an unstable table are about to be reversed.
-  return is_result_due_ || now >= table_changed_at_ + kSummaryStableTime ||
-         now >= *outdated_since_ + kMaxSummaryDelay;
+  // Every link carries a new attachment. Most changes of an unstable table are about to be
+  // reversed.
+  const int pump_count = change_size_ > kMaxInlineChangeBytes ? freshness_.get_pump_count() : 0;
+  return is_result_due_ ||
+         now >= table_changed_at_ +
+                    std::max(kSummaryStableTime, pump_count * kTableStableTimePerPump) ||
+         now >= *outdated_since_ + std::max(kMaxSummaryDelay, pump_count * kMaxTableDelayPerPump);
 }
 
-bool SummaryPublisher::is_summary_due(int pump_count) const {
+Duration SummaryPublisher::get_publish_interval() const {
+  const int weight = std::max(static_cast<int>(fragment_count_), 2);
+  return std::min(freshness_.get_pump_count() * kPublishIntervalPerPump * weight / 2,
+                  kMaxPublishInterval);
+}
+
+bool SummaryPublisher::is_summary_due() const {
   const bool has_new_fact = summary_.is_unconfirmed != context_.network.is_state_unconfirmed();
   return is_version_due_ || has_new_fact || is_table_due() || is_status_due_ ||
          freshness_.is_summary_due() ||
-         get_time() >= published_at_ + pump_count * kHeartbeatIntervalPerPump;
+         get_time() >= published_at_ + freshness_.get_pump_count() * kHeartbeatIntervalPerPump;
 }
 
-void SummaryPublisher::run_timers(int pump_count) {
+void SummaryPublisher::run_timers() {
   const Instant now = get_time();
   if (now >= refresh_at_) {
     refresh_table();
-    refresh_status(pump_count);
+    refresh_status();
   } else if (now >= poll_at_) {
     poll_confirmations();
   }
   publish_at_ = kNever;
-  if (!overlay_.has_live_link() || !(is_result_due_ || is_summary_due(pump_count))) return;
-  const Duration interval = overlay_.get_publish_interval();
+  if (!overlay_.has_live_link() || !(is_result_due_ || is_summary_due())) return;
   // An operator's order limits the rate of results.
-  if (!is_result_due_) {
-    publish_at_ = std::max(bucket_full_at_ - (kPublishBurstCount - 1) * interval,
+  const bool is_limited = !is_result_due_;
+  if (is_limited && fragment_count_ > 0) {
+    const Duration interval = get_publish_interval();
+    const Duration burst_time = std::min((kPublishBurstCount - 1) * interval, kMaxPublishBurstTime);
+    // More pumps may be known than when the last summary took its token.
+    publish_at_ = std::max(std::max(bucket_full_at_, published_at_ + interval) - burst_time,
                            published_at_ + interval / kPublishBurstCount);
     if (now < publish_at_) return;
-    bucket_full_at_ = std::max(bucket_full_at_, now) + interval;
   }
   publish_at_ = kNever;
   publish_summary();
+  if (is_limited) bucket_full_at_ = std::max(bucket_full_at_, now) + get_publish_interval();
 }
 
 Instant SummaryPublisher::get_deadline() const {
@@ -198,13 +212,16 @@ void SummaryPublisher::replace_table_attachments() {
   if (encode_table_changes(patched_table_, table_).size() > kMaxStableChangeBytes)
     patched_table_ = table_;
   AttachmentExchange& attachments = overlay_.get_attachments();
-  ByteVector patch = encode_table_changes(base_table_, patched_table_);
-  if (patch.size() > std::max<std::size_t>(kMaxInlineChangeBytes, summary_.table.size / 3)) {
-    base_table_ = patched_table_;
-    summary_.table = attachments.add_content(encode_table_changes({}, base_table_));
-    patch.clear();
+  // The other pumps have the first two bases already.
+  for (const ConfirmationTable* base : {&listed_table_, &base_table_, &patched_table_}) {
+    ByteVector content = encode_table_changes({}, *base);
+    ByteVector patch = encode_table_changes(*base, patched_table_);
+    if (patch.size() > std::max(kMaxInlineChangeBytes, content.size() / 3)) continue;
+    base_table_ = *base;
+    summary_.table = attachments.add_content(std::move(content));
+    summary_.table_patch = attachments.add_content(std::move(patch));
+    return;
   }
-  summary_.table_patch = attachments.add_content(std::move(patch));
 }
 
 void SummaryPublisher::attach_table() {
@@ -217,6 +234,7 @@ void SummaryPublisher::attach_table() {
     replace_table_attachments();
     changes = encode_table_changes(patched_table_, table_);
   }
+  change_size_ = changes.size();
   summary_.has_table = changes.size() <= kMaxInlineChangeBytes;
   if (!summary_.has_table) {
     changes.clear();
@@ -250,6 +268,7 @@ void SummaryPublisher::publish_summary() {
   SignedSummary signed_summary = sign_summary(signer_, summary_);
   // A faulty deterministic signature would reveal the key.
   if (!verify_summary(context_.crypto, signer_.get_verification_key(), signed_summary)) return;
+  fragment_count_ = SummaryFragment::count_fragments(signed_summary.bytes.size());
   freshness_.record_own_summary(signed_summary);
   overlay_.publish_summary(std::move(signed_summary));
 }

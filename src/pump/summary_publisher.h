@@ -38,14 +38,15 @@ class SummaryPublisher {
   /// Takes the snapshot of an earlier boot, unless it is of another state.
   void restore_snapshot(ContactSnapshot snapshot);
   void set_host_status(HostStatus status) { host_status_ = std::move(status); }
+  /// The controllers that the site list gives this pump, all confirmed.
+  void set_listed_table(ConfirmationTable table) { listed_table_ = std::move(table); }
   void set_missing_ids(std::vector<NodeId> ids);
   /// Another pump holds this summary of an earlier boot, whose clock was ahead.
   void skip_version(SummaryVersion version);
   /// Returns true if the state is new.
   bool handle_state_change();
   void refresh_table();
-  /// `pump_count` includes this pump.
-  void run_timers(int pump_count);
+  void run_timers();
   Instant get_deadline() const;
 
  private:
@@ -53,9 +54,11 @@ class SummaryPublisher {
   void detect_clock_step();
   void poll_confirmations();
   void solicit_confirmations();
-  void refresh_status(int pump_count);
+  void refresh_status();
   bool is_table_due() const;
-  bool is_summary_due(int pump_count) const;
+  bool is_summary_due() const;
+  /// The time until the next summary, beyond a burst, given the size of the last.
+  Duration get_publish_interval() const;
   void replace_table_attachments();
   void attach_table();
   void publish_summary();
@@ -78,6 +81,8 @@ class SummaryPublisher {
   StateDigest table_digest_{};
   std::uint64_t table_revision_ = 0;
   Instant table_changed_at_{};
+  /// Of the changes from `patched_table_` to `table_`.
+  std::size_t change_size_ = 0;
   /// Set while the last summary has an older table, or older missing ids.
   std::optional<Instant> outdated_since_;
   std::vector<NodeId> awaited_ids_;
@@ -92,6 +97,8 @@ class SummaryPublisher {
 
   /// The last summary, and the content of its attachments.
   Summary summary_;
+  std::size_t fragment_count_ = 0;
+  ConfirmationTable listed_table_;
   ConfirmationTable base_table_;
   ConfirmationTable patched_table_;
   PumpStatus status_;

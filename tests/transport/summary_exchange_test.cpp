@@ -23,6 +23,35 @@ TEST_P(LargeOverlayTest, AllPumpsExchangeSummariesOverFewLinks) {
   EXPECT_LE(links.size(), 3 * kMaxPumpCount);
 }
 
+/// Controllers join for a minute. The paths are those of a district.
+TEST_P(LargeOverlayTest, ColdStartLoadsEachLinkLightlyAndSendsNoListedTable) {
+  constexpr std::uint32_t kPumpCount = 40;
+  environment.path.settings = {.latency = 200ms, .frame_time = 2ms, .loss_probability = 0.02};
+  create_pumps(kPumpCount, 1000);
+  std::map<NodeId, NodeId> listed_pumps;
+  for (auto& [id, pump] : pumps) {
+    for (const auto& [controller, value] : std::exchange(pump.table, {}))
+      listed_pumps[controller] = id;
+  }
+  for (auto& [id, pump] : pumps) pump.exchange->set_listed_pumps(listed_pumps);
+  std::size_t max_count = 0;
+  for (std::uint32_t period = 0; period < 15; ++period) {
+    for (const auto& [controller, pump_id] : listed_pumps) {
+      if (to_underlying(controller) / 128 % 12 / 2 == period) pumps.at(pump_id).table[controller];
+    }
+    environment.path.history.clear();
+    run_for(10s);
+    std::map<std::pair<NodeId, NodeId>, std::size_t> counts;
+    for (const Datagram& datagram : environment.path.history)
+      max_count = std::max(max_count, ++counts[{datagram.origin, datagram.destination}]);
+    EXPECT_EQ(count_segments(SegmentType::kAttachmentChunk), 0U) << "period " << period;
+  }
+  EXPECT_LE(max_count, 160U);
+  EXPECT_EQ(count_outdated_copies(), 0U);
+  for (const PumpReport* report : get_pump(kPumpCount).exchange->list_reports())
+    EXPECT_TRUE(report->has_checked_table) << "pump " << to_underlying(report->pump_id);
+}
+
 TEST_P(SummaryExchangeTest, RotationTakesOneSegmentFromEachPump) {
   create_pumps(2, 2000);
   run_for(85s);

@@ -2,6 +2,7 @@
 
 #include "core/storage/page_map.h"
 #include "harness/adversary/candidate_states.h"
+#include "harness/lockout_timing.h"
 #include "harness/random_streams.h"
 
 namespace fieldmesh::harness {
@@ -104,6 +105,7 @@ void SimulatedNode::create_firmware() {
     WallClock& wall_clock = *this;
     pump_ = std::make_unique<PumpNode>(platform, identity_, settings, disk_.get_pump_store(),
                                        wall_clock, client_);
+    pump_->get_summary_exchange().set_listed_pumps(list_field_pumps(world_.run.get_field()));
     firmware_ = pump_.get();
   } else {
     firmware_ =
