@@ -17,6 +17,7 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
     return environment_.count_drop(DropReason::kRevoked);
   }
 
+  if (header.type != FrameType::kKeyOffer) dissemination_.handle_key_id(header);
   if (header.type == FrameType::kBeacon) {
     beacon_receiver_.handle_beacon(*frame, received);
     forwarder_.handle_route_change();

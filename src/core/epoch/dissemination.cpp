@@ -196,6 +196,15 @@ void Dissemination::handle_key_offer(const Frame& frame) {
   monitor_.require_link({sender->id, sender->quality.get_signal()}, offer->epoch);
 }
 
+void Dissemination::handle_key_id(const FrameHeader& header) {
+  if (header.key_id == kNoKeyId || !wave.is_expecting_key() || links_.keys.has_id(header.key_id))
+    return;
+  const Neighbor* sender = links_.neighbors.find_session(header.source);
+  if (sender == nullptr) return;
+  fetcher_.handle_hint(sender, key_manager_.get_state().epoch,
+                       key_disseminator.get_repair_delay() / 2);
+}
+
 void Dissemination::handle_state_change() {
   select_duty_chain();
   key_disseminator.handle_state_change();

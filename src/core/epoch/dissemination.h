@@ -24,6 +24,8 @@ class Dissemination {
   /// The caller has checked that the source is not revoked.
   void handle_order_broadcast(const Frame& frame);
   void handle_key_offer(const Frame& frame);
+  /// Any frame of a neighbour can show that the node has missed the offers of a key.
+  void handle_key_id(const FrameHeader& header);
   void handle_order_chunk(const AuthenticatedFrame& frame);
   void handle_state_change();
   void handle_key_adoption();

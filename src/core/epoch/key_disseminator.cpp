@@ -5,7 +5,11 @@ namespace {
 
 /// The statuses that a node gets on average if none of its neighbours has heard it offer the key.
 constexpr unsigned kStatusRedundancy = 2;
-/// A link with at most this many common neighbours may hold up the key.
+/// The same for the offers that it can hear after the first ones, which often collide.
+constexpr unsigned kLateOfferRedundancy = 3;
+/// A neighbour with at most this many links may sleep through the wave.
+constexpr unsigned kMaxSparseLinkCount = 7;
+/// A link to such a neighbour with at most this many common neighbours may hold up the key.
 constexpr std::size_t kMaxBridgeCommonCount = 2;
 
 }  // namespace
@@ -59,7 +63,9 @@ void KeyDisseminator::transmit_next(Instant now) {
   const Phase phase = phase_;
   // The generator repeats its offer unless a neighbour has passed the key on.
   const bool is_only_holder = coverage_.holders.empty();
-  if (!find_unserved(phase == Phase::kOffer || is_only_holder ? kRedundancyConstant : 1).empty())
+  const bool is_late_offer_due = phase == Phase::kRepairBridges && draw_late_offer();
+  if (is_late_offer_due ||
+      !find_unserved(phase == Phase::kOffer || is_only_holder ? kRedundancyConstant : 1).empty())
     broadcast_offer();
   has_offered_key_ = true;
   expires_at_ = kNever;
@@ -67,13 +73,19 @@ void KeyDisseminator::transmit_next(Instant now) {
     phase_ = Phase::kRepairBridges;
     expires_at_ = now + environment_.draw_delay(get_repair_delay(), 2 * get_repair_delay());
   } else if (phase == Phase::kRepairAll || is_only_holder) {
-    send_statuses(kNeighborCapacity);
+    send_statuses(/*is_last_repair=*/true);
   } else if (!links_.scheduler.is_dense()) {  // There, every node hears some offer.
-    send_statuses(kMaxBridgeCommonCount);
+    send_statuses(/*is_last_repair=*/false);
     phase_ = Phase::kRepairAll;
     // By then nearly every neighbour has renewed its routes in a beacon under the key.
     expires_at_ = now + 2 * environment_.get_reply_timeout();
   }
+}
+
+bool KeyDisseminator::draw_late_offer() {
+  return wave_.are_neighbors_awake() && !links_.scheduler.is_dense() &&
+         !find_unserved(UINT8_MAX).empty() &&
+         environment_.draw_index(1 + links_.neighbors.get_sessions().size()) < kLateOfferRedundancy;
 }
 
 Duration KeyDisseminator::get_offer_time() const {
@@ -111,7 +123,7 @@ void KeyDisseminator::broadcast_offer() {
       wave_.are_neighbors_awake() ? BroadcastMode::kAwake : BroadcastMode::kAll);
 }
 
-void KeyDisseminator::send_statuses(std::size_t max_common_count) {
+void KeyDisseminator::send_statuses(bool is_last_repair) {
   // Anyone can send an offer in a neighbour's name, so the last repair ignores the coverage.
   const NeighborSet candidates =
       phase_ == Phase::kRepairAll ? links_.neighbors.get_sessions() : find_unserved(UINT8_MAX);
@@ -119,16 +131,25 @@ void KeyDisseminator::send_statuses(std::size_t max_common_count) {
   for (const NeighborIndex index : links_.neighbors.get_sessions()) {
     if (links_.neighbors[index].heard_at <= adopted_at_) silent.insert(index);
   }
+  const NeighborSet possibly_asleep = silent - flood_.get_relays() - coverage_.holders;
+  const KeyId key_id = links_.keys.get_adopted_key().get_id();
   for (const NeighborIndex index : candidates) {
-    const Neighbor& neighbor = links_.neighbors[index];
-    const bool has_shown_key = links_.keys.current.size() == 1 && !silent.contains(index);
-    if (has_shown_key || !neighbor.is_alive()) continue;
+    Neighbor& neighbor = links_.neighbors[index];
+    if ((!silent.contains(index) && neighbor.shown_key_id == key_id) || !neighbor.is_alive())
+      continue;
     // The common neighbours that have the key draw too, and across a bridge there are none.
     NeighborSet common = links_.neighbors.find_matching(neighbor.live_neighbors);
-    if (max_common_count == kNeighborCapacity) common = common - silent;
-    if (common.size() <= max_common_count &&
-        environment_.draw_index(1 + common.size()) < kStatusRedundancy)
-      monitor_.schedule_status(index);
+    if (is_last_repair) common = common - silent;
+    const bool is_at_risk =
+        common.empty() ||
+        (neighbor.live_neighbors.estimate_size() <= kMaxSparseLinkCount &&
+         (possibly_asleep.contains(index) || common.size() <= kMaxBridgeCommonCount));
+    if ((!is_last_repair && !is_at_risk) ||
+        environment_.draw_index(1 + common.size()) >= kStatusRedundancy)
+      continue;
+    // A strobe for its sample reaches it in either case.
+    if (possibly_asleep.contains(index)) neighbor.awake_until = {};
+    monitor_.schedule_status(index);
   }
 }
 

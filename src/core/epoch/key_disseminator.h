@@ -2,8 +2,8 @@
 //
 // One timer starts with the adoption. At each expiry, the node offers the key if a neighbour has
 // been overheard getting too few wraps. A neighbour that stays silent may have slept through the
-// wave, so it also gets an acknowledged status: soon across a bridge, and later elsewhere. Every
-// other node that misses out has heard an offer, and asks with OrderFetcher.
+// wave, so it also gets an acknowledged status: soon if it has few links, and later elsewhere.
+// Every other node that misses out hears an offer or the key's id, and asks with OrderFetcher.
 #pragma once
 
 #include "core/epoch/key_offer.h"
@@ -52,11 +52,12 @@ class KeyDisseminator final : public FrameSource {
 
   void receive_key(const Neighbor& sender, const KeyOffer& offer);
   void track_key(const KeyCommitment& commitment);
+  bool draw_late_offer();
   /// The time that one offer takes on a contended channel, with its strobe.
   Duration get_offer_time() const;
   NeighborSet find_unserved(unsigned wrap_count_limit) const;
   void broadcast_offer();
-  void send_statuses(std::size_t max_common_count);
+  void send_statuses(bool is_last_repair);
 
   Instant expires_at_ = kNever;
   bool has_offered_key_ = true;

@@ -39,6 +39,11 @@ class OrderFlood final : public FrameSource {
   /// The head that named `order_id` was refused. The genuine one must still be relayed.
   void forget_head(const OrderId& order_id);
 
+  /// The neighbours that have been overheard relaying the latest chunk.
+  NeighborSet get_relays() const {
+    return recent_chunks_.empty() ? NeighborSet{}
+                                  : recent_chunks_[recent_chunks_.size() - 1].senders;
+  }
   /// Returns when the neighbours have verified all that this node has to relay, or kNever.
   Instant get_completion_time() const;
 

@@ -9,6 +9,8 @@ namespace {
 
 /// The wake token of the next order, or of the one after it.
 constexpr int kMaxFreeHashCount = 3;
+/// The offers and their repairs around a node end this long after its adoption.
+constexpr int kKeyFrontContentionTimes = 12;
 
 }  // namespace
 
@@ -26,8 +28,12 @@ void WakeWave::handle_wake_frame(ByteView body) {
   const bool is_checked = tokens_.count_check_hashes(token) <= kMaxFreeHashCount ||
                           distant_token_budget_.try_consume_token(environment_.get_time());
   if (is_checked && try_join_wave(token, Role::kRelay)) return;
-  if (budget_.try_consume_token(environment_.get_time()))
-    links_.duty_cycle.join_wave(get_awake_time());
+  const Instant now = environment_.get_time();
+  const Duration timeout = environment_.get_reply_timeout();
+  if (now < tokenless_wake_until_ || !budget_.try_consume_token(now)) return;
+  tokenless_wake_until_ = now + get_awake_time() - timeout;
+  // The frame may be forged, so the radio must soon detect the genuine wave again.
+  links_.duty_cycle.join_wave(get_awake_time(), 2 * environment_.get_sample_interval());
 }
 
 void WakeWave::start_wave(const OrderToken& order_token, Role role) {
@@ -38,12 +44,15 @@ bool WakeWave::try_join_wave(const OrderToken& wake_token, Role role) {
   if (!tokens_.try_use_wake_token(wake_token)) return false;
   const Instant now = environment_.get_time();
   key_expected_until_ = now + kKeyWaitReplyTimeouts * environment_.get_reply_timeout();
+  links_.duty_cycle.defer_beacons(now + get_front_timeout());
   if (now >= neighbors_awake_until_) request_strobe(wake_token, role);
   stay_awake(now);
   return true;
 }
 
 Duration WakeWave::get_awake_time() const { return 5 * environment_.get_reply_timeout(); }
+
+Duration WakeWave::get_front_timeout() const { return 2 * environment_.get_reply_timeout(); }
 
 void WakeWave::record_progress() {
   if (!environment_.is_low_power()) return;
@@ -54,6 +63,13 @@ void WakeWave::record_progress() {
 }
 
 void WakeWave::handle_key_adoption(bool is_awaiting_final_key) {
+  if (is_expecting_key()) {
+    links_.duty_cycle.defer_beacons(
+        environment_.get_time() +
+        (is_awaiting_final_key ? get_front_timeout()
+                               : kKeyFrontContentionTimes * environment_.get_contention_time()));
+    links_.transmitter.withdraw_keyed_frames();  // The offer goes first.
+  }
   // A key that some node has generated after a timeout is probably not the last.
   if (!is_awaiting_final_key &&
       get_key_origin(links_.keys.get_adopted_key().commitment) < KeyOrigin::kTimeout)
@@ -99,9 +115,9 @@ Duration WakeWave::compute_strobe_share() const {
 
 void WakeWave::stay_awake(Instant now) {
   const Duration awake_time = get_awake_time();
-  links_.duty_cycle.join_wave(awake_time);
   // The neighbours started their periods up to a few hop times earlier.
   neighbors_awake_until_ = now + awake_time - environment_.get_reply_timeout();
+  links_.duty_cycle.join_wave(awake_time, neighbors_awake_until_ - now);
   for (const NeighborIndex index : links_.neighbors.get_sessions()) {
     links_.neighbors[index].awake_until = neighbors_awake_until_;
   }

@@ -38,6 +38,8 @@ class WakeWave final : public FrameSource {
   bool are_neighbors_awake() const {
     return !environment_.is_low_power() || environment_.get_time() < neighbors_awake_until_;
   }
+  /// True from a wave until its final key, for a bounded time.
+  bool is_expecting_key() const { return environment_.get_time() < key_expected_until_; }
   /// No broadcast is heard before this instant, because the neighbours sleep or send strobes.
   Instant get_ready_time() const { return strobe_ ? kNever : ready_at_; }
 
@@ -59,6 +61,8 @@ class WakeWave final : public FrameSource {
   /// Returns the duration at which each neighbour's sample meets several strobes on average.
   Duration compute_strobe_share() const;
   Duration get_awake_time() const;
+  /// The key usually follows the wave, and the final key a drawn one, within this time.
+  Duration get_front_timeout() const;
   void request_strobe(const OrderToken& token, Role role);
   void stay_awake(Instant now);
 
@@ -70,6 +74,8 @@ class WakeWave final : public FrameSource {
   Instant neighbors_awake_until_{};
   /// The key that follows the last wave has not arrived, and is awaited until this instant.
   Instant key_expected_until_{};
+  /// Until then, a further wake frame without a usable token uses no budget.
+  Instant tokenless_wake_until_{};
   RateLimiter<kWakeRate> budget_;
   RateLimiter<kDistantTokenRate> distant_token_budget_;
 };

@@ -66,6 +66,8 @@ void ChannelSelector::choose_control_channel(const Neighbor& neighbor, TransmitR
 bool ChannelSelector::try_start_search(const Neighbor& neighbor) {
   const Instant now = environment_.get_time();
   const unsigned failure_count = neighbor.quality.get_failure_count();
+  // A search for a neighbour that is awake is one long strobe, during which the node is deaf.
+  if (interference_level_ == InterferenceLevel::kNone && now < neighbor.awake_until) return false;
   if (answered_on_alternate_.contains(neighbor.index)) {
     // Its visits may have become rare again.
     return failure_count % 4 == 3 && jammed_search_budget_.try_consume_token(now);

@@ -288,9 +288,10 @@ void DutyCycle::keep_awake(Duration duration) {
   radio_.configure_listening(listen_settings_);
 }
 
-void DutyCycle::join_wave(Duration duration) {
+void DutyCycle::join_wave(Duration duration, Duration ignore_duration) {
   const Instant now = environment_.get_time();
-  listen_settings_.detect_tones_from = now + duration - environment_.get_reply_timeout();
+  listen_settings_.detect_tones_from =
+      std::max(listen_settings_.detect_tones_from, now + ignore_duration);
   listen_settings_.continuous_until = std::max(listen_settings_.continuous_until, now + duration);
   radio_.configure_listening(listen_settings_);
 }

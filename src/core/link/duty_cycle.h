@@ -40,8 +40,12 @@ class DutyCycle {
   /// The same for the load in a beacon, which replaces all earlier reports.
   void set_advertised_load(LoadReport load);
   void keep_awake(Duration duration);
-  /// The same, for a node that a wake strobe need not wake again meanwhile.
-  void join_wave(Duration duration);
+  /// The same, and the radio ignores wake strobes for `ignore_duration`.
+  void join_wave(Duration duration, Duration ignore_duration);
+  /// The strobes of a beacon occupy the channel for longer than a front of a rotation takes to
+  /// pass.
+  void defer_beacons(Instant until) { beacons_deferred_until_ = until; }
+  Instant get_earliest_beacon_time() const { return beacons_deferred_until_; }
   /// Counts an authenticated unicast frame. A full burst means a backlog, so both ends assume that
   /// the receiver stays on for the next burst.
   void record_reception(Instant received_at);
@@ -89,6 +93,7 @@ class DutyCycle {
   std::uint8_t previous_peak_load_ = 0;
   std::size_t burst_frame_count_ = 0;
   Instant burst_started_at_{};
+  Instant beacons_deferred_until_{};
 };
 
 }  // namespace fieldmesh

@@ -29,6 +29,10 @@ struct KeyRing {
     const EpochKey* key = std::ranges::find(current, commitment, &EpochKey::commitment);
     return key == current.end() ? nullptr : key;
   }
+  bool has_id(KeyId id) const {
+    return std::ranges::count(current, id, &EpochKey::get_id) > 0 ||
+           std::ranges::count(previous, id, &EpochKey::get_id) > 0;
+  }
   /// Adds `key` unless it is present. A full ring drops its oldest competitor.
   EpochKey& insert_key(const EpochKey& key) {
     EpochKey* present = std::ranges::find(current, key.commitment, &EpochKey::commitment);

@@ -40,6 +40,7 @@ tl::expected<AuthenticatedFrame, DropReason> LinkCipher::open_frame(Neighbor& ne
     environment_.observer.on_frame_accepted(neighbor.id, opened->epoch);
   }
   neighbor.heard_at = environment_.get_time();
+  neighbor.shown_key_id = frame.header.key_id;
   return result;
 }
 
@@ -48,6 +49,7 @@ void LinkCipher::select_traffic_key(Neighbor& neighbor, const EpochKey& key) {
 }
 
 void LinkCipher::record_proven_key(Neighbor& neighbor, KeyId key_id) const {
+  neighbor.shown_key_id = key_id;
   std::optional<TrafficKey>& traffic_key = neighbor.session.traffic_key;
   if (traffic_key && traffic_key->id != key_id && keys_.get_adopted_key().get_id() == key_id) {
     traffic_key.reset();

@@ -8,6 +8,7 @@
 #include "core/link/neighbor_filter.h"
 #include "core/link/neighbor_set.h"
 #include "core/link/replay_window.h"
+#include "core/wire/frame.h"
 
 namespace fieldmesh {
 
@@ -47,6 +48,8 @@ struct Neighbor {
   bool is_pump = false;
   /// From its last beacon or answer to a strobe.
   LoadReport load;
+  /// The key id in the header of the last authenticated frame.
+  KeyId shown_key_id = kNoKeyId;
   /// The last authenticated frame.
   Instant heard_at{};
   /// When the link last carried traffic or a selected route. The oldest is evicted first.

@@ -7,8 +7,10 @@ namespace {
 
 /// The radio may not have noticed a jam of that channel, which it rarely visits.
 constexpr unsigned kMaxAlternateBackoffSlotCount = 64;
-/// One short wake frame in this many is on kAlternateWakeChannel.
-constexpr int kAlternateWakePeriod = 4;
+/// The first short frames of a wake strobe set the speed of the wave, and each follows one padded
+/// frame. The later ones follow more, so that fewer samples miss the tone and fewer frames collide.
+constexpr int kLeadingWakeFrameCount = 4;
+constexpr std::uint8_t kTrailingToneCount = 3;
 
 }  // namespace
 
@@ -87,7 +89,8 @@ void Initiator::handle_timer() {
   if (phase_ == Phase::kPreamble) return send_strobe();
   if (is_cancelled_) {
     const RadioInstant end_time = context_.get_last_transmission().end_time;
-    if (phase_ == Phase::kCountingDown && context_.phy.get_time() < end_time)
+    if ((phase_ == Phase::kCountingDown || phase_ == Phase::kWaking) &&
+        context_.phy.get_time() < end_time)
       return set_timer(end_time);
     return finish_request(TransmitStatus::kCancelled);
   }
@@ -158,6 +161,7 @@ void Initiator::sample_channel() {
 void Initiator::access_channel() {
   if (FrameType{request_->frames[0][0]} == FrameType::kWake) {
     phase_ = Phase::kWaking;
+    tone_count_ = 1;
     phase_end_ = context_.phy.get_time() + request_->strobe_duration;
     return set_timer(std::max(context_.phy.get_time(), context_.get_last_transmission().end_time));
   }
@@ -277,20 +281,28 @@ void Initiator::send_broadcast_strobe() {
 }
 
 void Initiator::send_wake_frame() {
+  const RadioProfile& profile = context_.profile;
   const ByteView frame = request_->frames[0];
-  const bool is_tone = try_count_++ % 2 == 0;
-  if (is_tone && context_.phy.get_time() > phase_end_) {
+  const RadioInstant now = context_.phy.get_time();
+  if (tone_count_ == 0) {
+    const bool is_leading = ++try_count_ <= kLeadingWakeFrameCount;
+    tone_count_ = is_leading || !profile.has_energy_samples() ? 1 : kTrailingToneCount;
+    const std::size_t size = std::min(kWakeFrameBytes - kChecksumBytes, frame.size());
+    const bool is_alternate = try_count_ >= kLeadingWakeFrameCount && try_count_ % 2 == 0;
+    return set_timer(context_.send_frame(frame.first(size),
+                                         is_alternate ? kAlternateWakeChannel : kWakeChannel));
+  }
+  if (now > phase_end_ && now >= context_.get_last_transmission().end_time) {
     if (!std::exchange(has_second_channel_, false)) return finish_request(TransmitStatus::kSent);
     control_channel_ = get_other_control_channel(control_channel_);
-    phase_end_ = context_.phy.get_time() + request_->strobe_duration;
+    phase_end_ = now + request_->strobe_duration;
   }
-  const std::uint8_t wake_channel =
-      try_count_ / 2 % kAlternateWakePeriod == 0 ? kAlternateWakeChannel : kWakeChannel;
   // Random sizes keep the short frames of two senders from colliding repeatedly.
-  const std::size_t size = is_tone ? kMaxFrameBytes - context_.draw_below(kMaxFrameBytes / 3)
-                                   : kWakeFrameBytes - kChecksumBytes;
-  set_timer(context_.send_frame(frame.first(std::min(size, frame.size())),
-                                is_tone ? control_channel_ : wake_channel));
+  const std::size_t size = kMaxFrameBytes - context_.draw_below(kMaxFrameBytes / 3);
+  const RadioInstant end_time =
+      context_.send_frame(frame.first(std::min(size, frame.size())), control_channel_);
+  tone_count_ = size <= frame.size() && end_time <= phase_end_ ? tone_count_ - 1 : 0;
+  set_timer(tone_count_ > 0 ? end_time - profile.turnaround : end_time);
 }
 
 void Initiator::send_next_frame() {

@@ -101,6 +101,8 @@ class Initiator {
   std::uint8_t busy_count_ = 0;
   /// Transmissions of the current frame in this attempt.
   std::uint8_t try_count_ = 0;
+  /// kWaking: the padded frames that precede the next short one.
+  std::uint8_t tone_count_ = 0;
   /// kScheduled: the start of the attempt. kStrobing: the last carrier sense. kCountingDown: the
   /// start of the turnaround before the frame.
   RadioInstant phase_end_{};

@@ -19,7 +19,7 @@ void Mac::handle_timer(PhyTimer timer) {
       responder_.handle_reception_timer(!initiator_.is_committed());
       break;
     case PhyTimer::kRequest:
-      initiator_.handle_timer();
+      handle_request_timer();
       break;
     case PhyTimer::kToneCheck:
       tone_detector_.handle_timer(!initiator_.is_committed());
@@ -28,6 +28,14 @@ void Mac::handle_timer(PhyTimer timer) {
       handle_visit_timer();
       break;
   }
+}
+
+void Mac::handle_request_timer() {
+  const bool was_away = context_.has_attempt() && context_.get_control_channel() != kControlChannel;
+  initiator_.handle_timer();
+  // The attempts of a search are one sample interval apart, so they can cover every sample.
+  if (was_away && initiator_.has_request() && !context_.has_attempt())
+    tone_detector_.replace_sample();
 }
 
 void Mac::handle_visit_timer() {

@@ -45,6 +45,7 @@ class Mac {
   }
 
  private:
+  void handle_request_timer();
   void handle_visit_timer();
 
   MacContext context_;

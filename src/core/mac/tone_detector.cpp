@@ -8,12 +8,12 @@ namespace {
 /// Checks are one turnaround apart, so one of them falls into any gap between two frames. Together
 /// they outlast several overlapping strobes on every profile.
 constexpr std::uint8_t kCheckCount = 8;
-/// In airtimes of a full frame: a lone sender's third short frame has arrived by the end of a scan.
-constexpr int kScanFrameTimes = 3;
+/// In airtimes of a full frame: longer than the time between two short frames of one sender.
+constexpr int kScanFrameTimes = 4;
 /// The least time between two scans that use no budget.
 constexpr int kFreeScanFrameTimes = 24;
 /// Detections that are at most this far apart belong to one tone, and it is long from this length.
-constexpr int kToneFrameTimes = 6;
+constexpr int kToneFrameTimes = 7;
 /// The order and the key follow a wave within this time.
 constexpr int kHoldFrameTimes = 240;
 
@@ -27,6 +27,10 @@ void ToneDetector::handle_carrier() {
   // A radio that is awake senses every long frame, so only its polls are measurements.
   start_check(!context_.is_listening_continuously() && !context_.has_attempt() &&
               hopper_.try_start_measurement(context_.get_control_channel()));
+}
+
+void ToneDetector::replace_sample() {
+  if (!context_.has_joined_wave() && !is_checking()) start_check(/*is_measurement=*/false);
 }
 
 void ToneDetector::poll_carrier() {
@@ -56,10 +60,11 @@ bool ToneDetector::can_scan() const {
                                    scan_budgets_[get_control_index(channel_)].get_available_time();
 }
 
-/// No false tone can take these scans away, and they take at most an eighth of the time. The
-/// neighbours of a radio that avoids a channel repeat their tones on the other.
+/// No false tone can take these scans away, and they take at most a sixth of the time. A radio that
+/// is awake has left a channel that it avoids, but its samples cannot.
 bool ToneDetector::is_free_scan_due() const {
-  return context_.phy.get_time() >= free_scan_at_ && !hopper_.is_avoided(channel_);
+  return context_.phy.get_time() >= free_scan_at_ &&
+         !(hopper_.is_avoided(channel_) && context_.is_listening_continuously());
 }
 
 void ToneDetector::start_check(bool is_measurement) {

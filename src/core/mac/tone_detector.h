@@ -20,6 +20,8 @@ class ToneDetector {
   void handle_carrier();
   /// The same if the carrier is busy, because interference raises no interrupt outside a sample.
   void poll_carrier();
+  /// The radio returns from the other control channel, where it may have spent its sample.
+  void replace_sample();
   void cancel_check();
   /// A scan starts only if `can_leave` the control channel.
   void handle_timer(bool can_leave);

@@ -122,13 +122,18 @@ void Advertiser::send_retraction(NeighborIndex neighbor, NodeId pump_id) {
   send_update(neighbor);
 }
 
+Instant Advertiser::get_beacon_time() const {
+  return std::max(std::min(beacon_at_, renewal_at_), links_.duty_cycle.get_earliest_beacon_time());
+}
+
 Instant Advertiser::get_transmit_deadline() const {
-  if (links_.keys.has_key()) return std::min({beacon_at_, renewal_at_, updates_.get_deadline()});
+  if (links_.keys.has_key()) return std::min(get_beacon_time(), updates_.get_deadline());
   return next_broadcast_mode_ == BroadcastMode::kCongested ? beacon_at_ : kNever;
 }
 
 void Advertiser::transmit_next(Instant now) {
-  if (std::min(beacon_at_, renewal_at_) <= updates_.get_deadline()) return transmit_beacon(now);
+  if (!links_.keys.has_key() || get_beacon_time() <= updates_.get_deadline())
+    return transmit_beacon(now);
   const NeighborIndex index = updates_.pop_earliest();
   if (links_.scheduler.is_congested() && !environment_.identity.is_pump() &&
       !requesters_.contains(index))

@@ -47,6 +47,7 @@ class Advertiser final : public FrameSource {
   /// Adds nothing for a route that is out of scope, once it has been retracted.
   void add_advert(Route& route, RouteAdverts& adverts, Instant now) const;
   Duration draw_renewal_jitter();
+  Instant get_beacon_time() const;
   void transmit_beacon(Instant now);
   void transmit_update(Neighbor& neighbor);
   /// False if the node may border a partition, or lacks a key or a route.

@@ -28,7 +28,10 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   links_.scheduler.record_beacon(frame.header.source, beacon->density, is_authentic, received);
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   if (beacon->is_renewal) {
-    if (sender != nullptr) handle_renewal(*sender, *beacon, is_authentic);
+    if (sender == nullptr) return;
+    if (is_authentic && is_fresh_beacon(*sender, *beacon))
+      links_.cipher.record_proven_key(*sender, frame.header.key_id);
+    handle_renewal(*sender, *beacon, is_authentic);
     return;
   }
   report_candidate({frame.header.source, received.snr_db, received.received_at}, sender, *beacon,
