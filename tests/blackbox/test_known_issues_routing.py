@@ -195,8 +195,3 @@ def test_overloaded_pump_is_refilled_before_the_scenario_ends(bin_directory: Pat
 def test_light_pump_beside_an_overloaded_one_delivers_on_time(bin_directory: Path) -> None:
     for seed in (252, 188):
         check_violations(run_simulation(bin_directory, "--random", seed), "traffic_flows")
-
-
-@mark_known_issue("under lasting interference, a few readings of a dense yard are late")
-def test_yard_under_interference_delivers_on_time(bin_directory: Path) -> None:
-    check_violations(run_simulation(bin_directory, "--random", 3), "traffic_flows")

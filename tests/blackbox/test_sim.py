@@ -109,10 +109,9 @@ def test_rotation_without_faults_needs_no_exemption(
 
 
 # A quick sample of the campaign, and seeds whose bugs journal/bugs-random-campaign.md describes.
-# Seed 3 is an expected failure in test_known_issues_routing.py.
 @pytest.mark.parametrize(
     "arguments",
-    [*map(str, [1, 2, 4, 5, 7, 27, 134, 11320]), *(f"{seed} --moves" for seed in range(1, 13))],
+    [*map(str, [1, 2, 3, 4, 5, 7, 27, 134, 11320]), *(f"{seed} --moves" for seed in range(1, 13))],
 )
 def test_random_scenario_keeps_every_promise(run_fieldmesh: RunFieldmesh, arguments: str) -> None:
     report = json.loads(run_fieldmesh("sim", "--random", *arguments.split(), "--json").stdout)

@@ -66,6 +66,8 @@ void ChannelSelector::choose_control_channel(const Neighbor& neighbor, TransmitR
 bool ChannelSelector::try_start_search(const Neighbor& neighbor) {
   const Instant now = environment_.get_time();
   const unsigned failure_count = neighbor.quality.get_failure_count();
+  // These failures are collisions, and each search would cause more of them.
+  if (scheduler_.is_congested()) return false;
   // A search for a neighbour that is awake is one long strobe, during which the node is deaf.
   if (interference_level_ == InterferenceLevel::kNone && now < neighbor.awake_until) return false;
   if (answered_on_alternate_.contains(neighbor.index)) {
@@ -77,7 +79,7 @@ bool ChannelSelector::try_start_search(const Neighbor& neighbor) {
            jammed_search_budget_.try_consume_token(now);
   }
   // Interference below the threshold of the energy measurement shows only in lasting failures.
-  return neighbor.quality.is_suspect() && failure_count % 4 == 0 && !scheduler_.is_congested() &&
+  return neighbor.quality.is_suspect() && failure_count % 4 == 0 &&
          suspect_search_budget_.try_consume_token(now);
 }
 

@@ -192,7 +192,11 @@ void Initiator::start_sending() {
   const RadioInstant now = context_.phy.get_time();
   // A scheduled broadcast shows its sender's phase, so a busy carrier must not delay its frame.
   const bool has_fixed_end = request_->start && request_->destination == kNoNode;
-  Duration duration = get_strobe_duration(control_channel_);
+  // Most receivers have left the jam too, and strobes for a visit would congest the channel.
+  skips_visit_ = request_->strobe_duration == Duration{} && busy_count_ > 0 &&
+                 hopper_.is_avoided(kControlChannel);
+  Duration duration =
+      skips_visit_ ? request_->strobe_duration : get_strobe_duration(control_channel_);
   if (has_second_channel_)
     duration += get_strobe_duration(get_other_control_channel(control_channel_));
   phase_end_ = std::max(now, (has_fixed_end ? phase_end_ : now) + duration);
@@ -379,7 +383,8 @@ void Initiator::end_commitment() {
 }
 
 bool Initiator::has_short_gaps() const {
-  return request_->has_short_gaps || control_channel_ == kAlternateControlChannel;
+  return request_->has_short_gaps ||
+         (control_channel_ == kAlternateControlChannel && !skips_visit_);
 }
 
 bool Initiator::is_gapless() const {

@@ -92,6 +92,8 @@ class Initiator {
   std::uint8_t data_channel_ = kControlChannel;
   /// The broadcast's strobes will continue on the other control channel.
   bool has_second_channel_ = false;
+  /// The attempt strobes as for a receiver that is on its channel continuously.
+  bool skips_visit_ = false;
   bool is_cancelled_ = false;
   bool is_suspended_ = false;
   bool has_sampled_channel_ = false;
