@@ -65,5 +65,45 @@ TEST_F(WakeWaveHeavyTest, ReplayedAndForgedWakeFramesAreNotRepeated) {
   EXPECT_TRUE(strobing_ids.empty());
 }
 
+TEST_F(WakeWaveHeavyTest, ForgedWakeFrameDoesNotHideTheWave) {
+  const Duration duration = measure_rotation();
+  FaultMesh woken_mesh(build_scenario());
+  woken_mesh.simulation.run_until(9900ms);
+  for (const NodeId id : make_id_range(2, kNodeCount))
+    woken_mesh.simulation.get_node(id).inject_frame(encode_wake_frame(kPump, {3}));
+  woken_mesh.simulation.run_until(20s);
+  EXPECT_LT(woken_mesh.find_adoption_time(NodeId{kColumnCount}, 1) - 10s, duration * 3 / 2);
+}
+
+TEST_F(WakeWaveHeavyTest, NoBeaconSeparatesTheWaveFromTheKey) {
+  std::set<NodeId> early_ids;
+  mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
+    if (frame.header.type == FrameType::kBeacon && strobing_ids.contains(sender) &&
+        mesh.get_epoch(sender) == 0)
+      early_ids.insert(sender);
+  });
+  measure_rotation();
+  EXPECT_THAT(early_ids, testing::IsEmpty());
+}
+
+TEST(WakeWaveRepairTest, NodeThatMissesTheFinalOffersAsksAtTheFirstFrameUnderThatKey) {
+  constexpr NodeId kHandOver{10};
+  FaultScenario scenario(PowerMode::kLow, 10, 3);
+  scenario.add_rotation(10s, {kHandOver});
+  FaultMesh mesh(scenario);
+  bool has_asked = false;
+  mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
+    has_asked |= sender == kHandOver && frame.header.type == FrameType::kOrderRequest;
+  });
+  mesh.simulation.run_until(10s);
+  mesh.simulation.set_drop_predicate([&](NodeId receiver, const Frame& frame) {
+    const FrameType type = frame.header.type;
+    return receiver == kHandOver &&
+           (type == FrameType::kKeyOffer || (type == FrameType::kStatus && !has_asked));
+  });
+  mesh.simulation.run_until(11s);
+  EXPECT_TRUE(mesh.get_status(kHandOver).is_key_final);
+}
+
 }  // namespace
 }  // namespace fieldmesh::harness
