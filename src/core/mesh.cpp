@@ -63,9 +63,13 @@ Instant Mesh::run_timers() {
                        reverse_paths_.run_timers(now)});
   if (updater_) deadline = std::min(deadline, updater_->run_timers(now));
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
-  if (now < key_manager_.get_shutdown_time())
-    deadline = std::min(deadline, links_.scheduler.start_next_transmission(get_readiness()));
+  deadline = std::min(deadline, start_transmission());
   return std::min(deadline, dissemination_.get_verification_time());
+}
+
+Instant Mesh::start_transmission() {
+  if (environment_.get_time() >= key_manager_.get_shutdown_time()) return kNever;
+  return links_.scheduler.start_next_transmission(get_readiness());
 }
 
 Readiness Mesh::get_readiness() const {

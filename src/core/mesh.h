@@ -78,6 +78,8 @@ class Mesh final : public Network, private EpochListener {
   void handle_state_change() override;
   void handle_key_adoption() override;
 
+  /// Returns when a frame is due next.
+  Instant start_transmission();
   Readiness get_readiness() const;
   /// True if the frame depends on a key, and a corrupt order may revoke its source.
   bool is_withheld_frame(const FrameHeader& header);

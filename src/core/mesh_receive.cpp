@@ -30,6 +30,8 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
     dissemination_.handle_order_broadcast(*frame);
   } else if (header.type == FrameType::kWake) {
     dissemination_.handle_wake_frame(frame->body);
+    // Every hop of the wave would otherwise wait for all the timers.
+    if (dissemination_.wave.has_pending_strobe()) start_transmission();
   } else if (is_frozen(header.type)) {
     if (updater_) updater_->handle_frozen_frame(*frame);
   } else if (is_handshake(header.type)) {

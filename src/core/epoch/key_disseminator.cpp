@@ -7,6 +7,8 @@ namespace {
 constexpr unsigned kStatusRedundancy = 2;
 /// The same for the offers that it can hear after the first ones, which often collide.
 constexpr unsigned kLateOfferRedundancy = 3;
+/// Beyond this count, a first offer has wraps only for neighbours that were sent none.
+constexpr std::size_t kMinFirstWrapCount = 6;
 /// A neighbour with at most this many links may sleep through the wave.
 constexpr unsigned kMaxSparseLinkCount = 7;
 /// A link to such a neighbour with at most this many common neighbours may hold up the key.
@@ -112,7 +114,10 @@ void KeyDisseminator::broadcast_offer() {
     const auto index = candidates.find_minimum([&](NeighborIndex candidate) {
       return std::pair(coverage_.wrap_counts[candidate], environment_.draw_index(256));
     });
-    if (!index) break;
+    // Each wrap delays the front by a hash.
+    if (!index || (phase_ == Phase::kOffer && offer.wraps.size() >= kMinFirstWrapCount &&
+                   coverage_.wrap_counts[*index] > 0))
+      break;
     candidates.erase(*index);
     const Neighbor& receiver = links_.neighbors[*index];
     offer.wraps.push_back({get_short_id(receiver.id), key_manager_.wrap_key_for(receiver)});
@@ -120,7 +125,7 @@ void KeyDisseminator::broadcast_offer() {
   }
   links_.transmitter.send_broadcast(
       encode_key_offer(environment_.own_id, offer),
-      wave_.are_neighbors_awake() ? BroadcastMode::kAwake : BroadcastMode::kAll);
+      wave_.are_neighbors_awake() ? BroadcastMode::kUrgent : BroadcastMode::kAll);
 }
 
 void KeyDisseminator::send_statuses(bool is_last_repair) {

@@ -101,7 +101,9 @@ void OrderFlood::transmit_next(Instant /*now*/) {
   const Burst frames = build_burst();
   if (frames.empty()) return schedule_burst();
   sending_count_ = static_cast<std::uint8_t>(frames.size());
-  links_.transmitter.send_broadcast(frames, BroadcastMode::kAwake);
+  const bool is_head = burst_end_.chunk_index == 1;
+  links_.transmitter.send_broadcast(frames,
+                                    is_head ? BroadcastMode::kUrgent : BroadcastMode::kAwake);
 }
 
 Burst OrderFlood::build_burst() {

@@ -38,6 +38,7 @@ class WakeWave final : public FrameSource {
   bool are_neighbors_awake() const {
     return !environment_.is_low_power() || environment_.get_time() < neighbors_awake_until_;
   }
+  bool has_pending_strobe() const { return strobe_.has_value(); }
   /// True from a wave until its final key, for a bounded time.
   bool is_expecting_key() const { return environment_.get_time() < key_expected_until_; }
   /// No broadcast is heard before this instant, because the neighbours sleep or send strobes.

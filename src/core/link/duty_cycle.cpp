@@ -19,6 +19,7 @@ constexpr unsigned kSearchAttemptPeriod = 4;
 /// misses most others with its energy samples.
 constexpr unsigned kGaplessPeriod = 4;
 constexpr int kMaxSampleMultiplier = 4;
+constexpr std::uint16_t kUrgentBackoffSlotCount = 8;
 /// After this many failures, a neighbour that should be awake is strobed at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
 
@@ -77,9 +78,13 @@ void DutyCycle::aim_handshake(const Neighbor& neighbor, std::optional<Instant> s
 }
 
 void DutyCycle::aim_broadcast(BroadcastMode mode, TransmitRequest& request) const {
-  const bool is_awake = mode == BroadcastMode::kAwake;
+  const bool is_awake = mode <= BroadcastMode::kUrgent;
   request.strobe_duration = is_awake ? 2 * environment_.settings.profile.get_max_strobe_period()
                                      : environment_.get_sample_interval();
+  if (mode == BroadcastMode::kUrgent && !scheduler_.is_dense()) {
+    request.strobe_duration /= 2;
+    request.backoff_slot_count = kUrgentBackoffSlotCount;
+  }
   if (!is_awake && environment_.is_low_power()) {
     // A sample that senses the last strobe of an interval needs another one to decode.
     request.strobe_duration += environment_.settings.profile.get_max_strobe_period();

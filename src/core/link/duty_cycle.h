@@ -8,6 +8,7 @@ namespace fieldmesh {
 
 enum class BroadcastMode : std::uint8_t {
   kAwake,       // A short strobe, so that concurrent broadcasts use different channels.
+  kUrgent,      // The same for the front of a rotation, with less backoff outside a dense layout.
   kAll,         // In low power, the strobe lasts for a whole sample interval.
   kAllInPhase,  // The same, timed so that the frame's arrival reveals the sender's sample phase.
   kCongested,   // As kAllInPhase, with a strobe even if receivers are always on.

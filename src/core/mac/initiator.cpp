@@ -86,7 +86,7 @@ void Initiator::handle_timer() {
   if (phase_ == Phase::kBroadcasting && result_.transmission_count == request_->frames.size()) {
     return finish_request(TransmitStatus::kSent);
   }
-  if (phase_ == Phase::kPreamble) return send_strobe();
+  if (phase_ == Phase::kPreamble) return send_preamble();
   if (is_cancelled_) {
     const RadioInstant end_time = context_.get_last_transmission().end_time;
     if ((phase_ == Phase::kCountingDown || phase_ == Phase::kWaking) &&
@@ -231,8 +231,18 @@ void Initiator::start_strobe(bool is_first) {
     return send_strobe();
   }
   phase_ = Phase::kPreamble;
-  const Duration duration = std::clamp(request_->preamble_duration, profile.turnaround,
-                                       profile.get_max_preamble_duration());
+  remaining_preamble_ = std::clamp(request_->preamble_duration, profile.turnaround,
+                                   profile.get_max_preamble_duration());
+  send_preamble();
+}
+
+/// A receiver soon locks on to one of these short frames, and so does not take them for a tone.
+void Initiator::send_preamble() {
+  const RadioProfile& profile = context_.profile;
+  if (remaining_preamble_ == Duration{}) return send_strobe();
+  const Duration duration =
+      remaining_preamble_ < 2 * profile.turnaround ? remaining_preamble_ : profile.turnaround;
+  remaining_preamble_ -= duration;
   set_timer(context_.send_frame(get_preamble(profile.get_air_bytes(duration)), control_channel_) -
             profile.turnaround);
 }

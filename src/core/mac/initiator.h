@@ -42,7 +42,7 @@ class Initiator {
     kBackoff,       // Senses the carrier and sends the attempt's first frame.
     kStrobing,      // Senses the carrier and repeats the strobe.
     kCountingDown,  // Senses the carrier and repeats the broadcast strobe, or sends the frame.
-    kPreamble,      // Appends the strobe.
+    kPreamble,      // Appends the rest of the preamble, or the strobe.
     kAwaitingAck,   // Retries the frame or fails the attempt.
     kBroadcasting,  // Sends the next frame or reports the result.
     kWaking,        // Sends the next frame of a wake strobe or reports the result.
@@ -57,6 +57,7 @@ class Initiator {
   void start_sending();
   void repeat_strobe();
   void start_strobe(bool is_first);
+  void send_preamble();
   void send_strobe();
   void repeat_broadcast_strobe();
   void send_broadcast_strobe();
@@ -112,6 +113,7 @@ class Initiator {
   RadioInstant receiver_return_time_{};
   /// The end of the latest received frame that needs no answer.
   RadioInstant unanswered_end_{};
+  Duration remaining_preamble_{};
   TransmitResult result_;
   const TransmitRequest* request_ = nullptr;
 };

@@ -8,6 +8,8 @@ namespace {
 /// Checks are one turnaround apart, so one of them falls into any gap between two frames. Together
 /// they outlast several overlapping strobes on every profile.
 constexpr std::uint8_t kCheckCount = 8;
+/// By then the radio has locked on to one of any series of short frames.
+constexpr std::uint8_t kEarlyCheckCount = 2;
 /// In airtimes of a full frame: longer than the time between two short frames of one sender.
 constexpr int kScanFrameTimes = 4;
 /// The least time between two scans that use no budget.
@@ -72,6 +74,7 @@ void ToneDetector::start_check(bool is_measurement) {
   channel_ = context_.get_control_channel();
   if (!can_scan() && !is_measurement) return;
   remaining_check_count_ = kCheckCount;
+  check_started_at_ = context_.phy.get_time();
   lock_end_ = context_.phy.get_lock_end();
   schedule_check();
 }
@@ -93,14 +96,24 @@ void ToneDetector::handle_timer(bool can_leave) {
   if (follows_strobes || responder_.is_dwelling() || context_.get_control_channel() != channel_ ||
       phy.get_time() < phy.get_ready_time() || !phy.is_carrier_busy()) {
     remaining_check_count_ = 0;
-  } else if (--remaining_check_count_ > 0) {
+  } else if (--remaining_check_count_ > 0 && !is_early_tone()) {
     schedule_check();
   } else {
+    remaining_check_count_ = 0;
     if (is_measurement_) hopper_.record_tone(channel_);
     if (!can_scan()) return;
     record_tone();
     if (can_leave) start_scan();
   }
+}
+
+/// With energy samples, all else on a control channel consists of short frames.
+bool ToneDetector::is_early_tone() const {
+  const RadioProfile& profile = context_.profile;
+  const bool has_short_frame = lock_end_ >= check_started_at_ &&
+                               lock_end_ <= context_.phy.get_time() + 2 * profile.turnaround;
+  return profile.has_energy_samples() && remaining_check_count_ <= kCheckCount - kEarlyCheckCount &&
+         !has_short_frame && can_scan();
 }
 
 void ToneDetector::record_tone() {

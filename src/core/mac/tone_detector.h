@@ -30,6 +30,7 @@ class ToneDetector {
   bool can_scan() const;
   bool is_free_scan_due() const;
   void start_check(bool is_measurement);
+  bool is_early_tone() const;
   void record_tone();
   void start_scan();
   void schedule_check();
@@ -46,6 +47,7 @@ class ToneDetector {
   std::uint8_t scan_count_ = 0;
   /// Phy::get_lock_end() at the previous check.
   RadioInstant lock_end_{};
+  RadioInstant check_started_at_{};
   RadioInstant tone_started_at_{};
   RadioInstant tone_detected_at_{};
   RadioInstant held_until_{};
