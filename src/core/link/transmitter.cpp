@@ -14,9 +14,6 @@ constexpr unsigned kLongSeriesFailureCount = 2;
 /// that a collision causes.
 constexpr int kDownwardStrobePeriods = 2;
 
-/// One unicast without a session in this many strobes for a visit instead of a sample.
-constexpr unsigned kVisitSearchPeriod = 4;
-
 TrafficClass classify_frame(const Neighbor& neighbor, FrameType type) {
   using enum FrameType;
   if (type == kPacket || type == kReceipts || type == kConfirmation || type == kUpdate)
@@ -98,7 +95,8 @@ void Transmitter::send_without_session(NodeId destination, const Burst& frames) 
   TransmitRequest request{.destination = destination, .frames = frames, .has_short_gaps = true};
   request.strobe_duration = environment_.get_sample_interval();
   channels_.draw_data_channels(request);
-  if (environment_.draw_index(kVisitSearchPeriod) == 0) {
+  // A search has only one chance on a weak link, so it follows a failure on kControlChannel.
+  if (std::exchange(needs_visit_search_, false)) {
     // Every version of the protocol makes this visit, whatever its samples are.
     request.prefers_alternate_control = true;
     request.strobe_duration = kMaxVisitInterval + environment_.settings.profile.get_visit_window();
@@ -162,6 +160,8 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   scheduler_.record_result(result);
   channels_.record_result(neighbor, result);
   duty_cycle_.update_sample_window();
+  if (is_frozen(frame_type_) && destination_ != kNoNode)
+    needs_visit_search_ = !result.answered_at && !result.used_alternate_control;
   if (neighbor == nullptr) return nullptr;
   if (result.status != TransmitStatus::kSent)
     neighbor->session.send_counter = align_counter(neighbor->session.send_counter);

@@ -66,6 +66,8 @@ class Transmitter {
   DutyCycle& duty_cycle_;
   NeighborTable& neighbors_;
   ChannelSelector channels_{environment_, scheduler_};
+  /// The last unicast without a session was not answered on kControlChannel.
+  bool needs_visit_search_ = false;
   NodeId destination_{};  // Of the outstanding request.
   Flow flow_{};
   FrameType frame_type_{};
