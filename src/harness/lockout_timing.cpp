@@ -44,7 +44,8 @@ std::map<NodeId, NodeId> list_field_pumps(const Field& field) {
 
 client::LockoutQuery make_lockout_query(const ScenarioRun& run) {
   std::set<NodeId> ids;
-  std::uint32_t rotation_count = 0;
+  // The steps count the history as rotations, and omit its ids.
+  std::uint32_t rotation_count = run.get_past_revocations().get_epoch();
   std::uint32_t table_increment = 0;
   for (const Step& step : run.get_steps()) {
     if (step.via.empty()) continue;
@@ -52,9 +53,7 @@ client::LockoutQuery make_lockout_query(const ScenarioRun& run) {
     rotation_count = std::max(rotation_count, step.order.rotation_count);
     table_increment = std::max(table_increment, step.table_increment);
   }
-  const PastRevocations& past = run.get_past_revocations();
-  std::erase_if(ids, [&past](NodeId id) { return past.contains_id(id); });
-  const auto revoked_count = static_cast<std::uint32_t>(past.get_epoch() + ids.size());
+  const auto revoked_count = static_cast<std::uint32_t>(ids.size());
   return {.min_epoch = Epoch{revoked_count + rotation_count + table_increment}};
 }
 

@@ -45,3 +45,12 @@ def test_only_a_device_that_was_already_silent_is_not_waited_for(
         assert rotation["adoption_s"]["max"] < rotation["lockout_s"] < 5
     else:
         assert rotation["lockout_s"] == pytest.approx(report["end_s"] - 100, abs=0.001)
+
+
+def test_history_does_not_delay_the_answer(run_fieldmesh, tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text(f"history = {{ revoked_count = 100, duty_key_limit = 1 }}{SCENARIO}")
+
+    (rotation,) = json.loads(run_fieldmesh("sim", path, "--json").stdout)["rotations"]
+
+    assert rotation["adoption_s"]["max"] < rotation["lockout_s"] < 5
