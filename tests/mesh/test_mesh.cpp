@@ -85,6 +85,10 @@ void TestMesh::complete_transmit(TestDevice& sender) {
   if (sender.is_cancelled_) return sender.handle_transmit_result({TransmitStatus::kCancelled});
 
   if (sender.on_transmit) sender.on_transmit(request);
+  if (request.flow != kControlFlow && sender.neighbor_snrs_db_.contains(request.destination) &&
+      devices_.at(request.destination)->is_refusing_flows) {
+    return sender.handle_transmit_result({TransmitStatus::kReceiverBusy});
+  }
   for (const FrameBuffer& frame : request.frames) {
     sent_frames.push_back(frame);
     const auto parsed = parse_frame(frame);

@@ -42,6 +42,8 @@ class TestDevice : public Clock, public Radio {
   ListenSettings listen_settings;
   /// Called for each request that is transmitted.
   std::function<void(const TransmitRequest&)> on_transmit;
+  /// Its radio answers busy for every flow but kControlFlow.
+  bool is_refusing_flows = false;
 
  protected:
   Platform get_platform();

@@ -24,6 +24,10 @@ class LinkQuality {
   void clear_failures() { failure_count_ = 0; }
 
   Cost get_cost() const;
+  /// True while the backoff after a refusal of `flow` lasts.
+  bool is_refusing(Flow flow, Instant now) const {
+    return get_retry_time(flow) > std::max(now, retry_at_);
+  }
   /// Frames of `flow` wait, or take another link, until this instant.
   Instant get_retry_time(Flow flow = kControlFlow) const {
     if (is_refused(flow)) return retry_at_ + refusal_delay_;

@@ -49,6 +49,19 @@ NextHop NextHops::choose_receipt_hop(NodeId controller_id, Instant now) const {
   return choose_direct(find_downward_neighbor(controller_id), kReceiptFlow, now);
 }
 
+int NextHops::compute_loaded_cost_limit(const Route& route, Flow flow, Instant now) const {
+  const bool is_sparse = neighbors_.count_current_sessions() < kSufficientSessionCount * 3 / 4;
+  const Cost tolerance = is_sparse ? kMaxSparseAlternateCost : kSpreadCost;
+  if (links_.scheduler.is_saturated()) return route.cost + tolerance;
+  // A relay's one radio limits a path long before the air does, so its excess takes a parallel one.
+  int limit = route.cost + kMaxAlternateCost;
+  for (const NeighborIndex index : routes_.find_feasible(route, route.distance)) {
+    if (!neighbors_[index].quality.is_refusing(flow, now))
+      limit = std::min(limit, routes_.get_cost_via(route, index) + tolerance);
+  }
+  return limit;
+}
+
 NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_longer_path) const {
   const Route* route = routes_.find_route(packet.destination);
   if (route == nullptr || !route->is_reachable()) return {};
@@ -57,12 +70,10 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
   Instant retry_at = kNever;
   NeighborSet available;
   NeighborSet failed_once;
-  const bool is_sparse =
-      links_.neighbors.count_current_sessions() < kSufficientSessionCount * 3 / 4;
-  const Cost loaded_cost = is_sparse ? kMaxSparseAlternateCost : kSpreadCost;
-  const Cost alternate_cost = allows_longer_path ? kMaxAlternateCost : loaded_cost;
+  const int max_cost = allows_longer_path ? route->cost + kMaxAlternateCost
+                                          : compute_loaded_cost_limit(*route, flow, now);
   for (const NeighborIndex index : routes_.find_feasible(*route, route->distance)) {
-    if (routes_.get_cost_via(*route, index) > route->cost + alternate_cost) continue;
+    if (routes_.get_cost_via(*route, index) > max_cost) continue;
     const NextHop hop = choose_direct(&neighbors_[index], flow, now);
     if (hop.neighbor != nullptr) available.insert(index);
     if (hop.neighbor == nullptr && has_failed_once(neighbors_[index])) failed_once.insert(index);

@@ -58,6 +58,8 @@ class NextHops {
   bool can_wait_form_cycle(const Packet& packet, const Neighbor& neighbor) const;
 
  private:
+  /// Returns the highest cost of a route that a packet may take during a backlog.
+  int compute_loaded_cost_limit(const Route& route, Flow flow, Instant now) const;
   NextHop choose_upward(const Packet& packet, Instant now, bool allows_longer_path) const;
   NextHop choose_direct(Neighbor* neighbor, Flow flow, Instant now) const;
   NextHop choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now,

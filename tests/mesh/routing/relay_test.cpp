@@ -173,6 +173,17 @@ TEST(Relay, TakesOnlyNarrowAlternatesOnACongestedChannel) {
   EXPECT_FALSE(takes_alternate(true, kUnitCost * 7 / 8 + 1));
 }
 
+TEST(Relay, BacklogTakesAWideAlternateWhileItsNextHopRefuses) {
+  RelayMesh test;
+  ScriptedDevice& selected = test.add_parent(test.relay, kParentRank);
+  const ScriptedDevice& alternate = test.add_parent(test.relay, kParentRank, 2 * kUnitCost);
+  test.mesh.run_for(60s);
+  selected.is_refusing_flows = true;
+  for (int count = 0; count < 40; ++count) test.send_upward_packet();
+  test.mesh.run_for(1s);
+  EXPECT_THAT(list_forwarded_destinations(alternate), testing::SizeIs(40));
+}
+
 TEST(Relay, ExpeditedPacketPassesABacklog) {
   RelayMesh test;
   const ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
