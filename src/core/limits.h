@@ -99,8 +99,9 @@ inline constexpr RateLimit kBatteryReportRate{8, 1h};
 /// The number of controllers nearer to the pump grows with the square of the route cost. Spreading
 /// the first handshakes over that square bounds their rate at the pump, whatever the mesh's size.
 inline constexpr std::int64_t kControllersPerSquaredCost = 12;
-inline constexpr std::int64_t kControllersPerPump = 3333;
 inline constexpr Duration kHelloInterval = 9ms;
+/// On a strip the square is far too high. Relays discard the hellos that a pump cannot take yet.
+inline constexpr Duration kMaxHelloSpread = 30s;
 /// No round trip has been measured before the handshake, so the route cost stands in for it.
 inline constexpr Duration kMinHelloTimeout = 1500ms;
 inline constexpr Duration kHelloTimeoutPerCost = 400ms;

@@ -68,7 +68,7 @@ void CommandSender::start_session(Duration handshake_round_trip) {
   position_.reset();
   announced_id_.reset();
   status_counter_ = 0;
-  // An idle controller may have confirmed the session only with its next keepalive.
+  // The controller's first page may have been lost, or have waited for a failover.
   window_.record_round_trip(std::min(handshake_round_trip, kMinHelloTimeout));
   window_.clear_in_flight();
 }

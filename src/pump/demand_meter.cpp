@@ -42,8 +42,14 @@ constexpr seconds kMaxSpread = 20s;
 
 }  // namespace
 
-void DemandMeter::record_reading(NodeId controller, seconds sent_at, Duration age) {
-  const auto [entry, is_new] = senders_.try_emplace(controller);
+bool DemandMeter::Group::are_readings_older_than(Duration age) const {
+  const auto late_count =
+      std::ranges::count_if(senders, [age](const auto& entry) { return entry.second.age > age; });
+  return late_count * kLateShareDivisor > std::ssize(senders);
+}
+
+void DemandMeter::record_reading(NodeId controller, seconds sent_at, Duration age, bool is_guest) {
+  const auto [entry, is_new] = (is_guest ? guests_ : own_).senders.try_emplace(controller);
   Sender& sender = entry->second;
   sender.heard_at = clock_.get_time();
   sender.age = age;
@@ -53,36 +59,42 @@ void DemandMeter::record_reading(NodeId controller, seconds sent_at, Duration ag
   sender.mean_interval += (interval - sender.mean_interval) / sender.interval_count;
 }
 
-DemandFeedback DemandMeter::get_feedback() {
-  const Instant now = clock_.get_time();
-  if (now >= update_at_) {
-    update_at_ = now + kUpdateInterval;
-    std::erase_if(senders_, [now](const auto& entry) {
-      return now - entry.second.heard_at > kSenderTimeout;
-    });
-    if (now >= request_at_ && are_readings_older_than(kRequestAge) && !is_overloaded())
-      request_pacing();
-    const seconds pacing_interval = compute_pacing_interval();
-    feedback_ = {pacing_interval > 0s, pacing_interval > 0s ? pacing_interval : compute_spread()};
-  }
-  return feedback_;
+void DemandMeter::record_pacing_request() {
+  own_.pacing_requested_at = guests_.pacing_requested_at = clock_.get_time();
 }
 
-bool DemandMeter::is_overloaded() const {
+DemandFeedback DemandMeter::get_feedback(bool is_guest) {
+  if (clock_.get_time() >= update_at_) update_feedback();
+  return (is_guest ? guests_ : own_).feedback;
+}
+
+void DemandMeter::update_feedback() {
+  const Instant now = clock_.get_time();
+  update_at_ = now + kUpdateInterval;
+  for (Group* group : {&own_, &guests_}) {
+    std::erase_if(group->senders, [now](const auto& entry) {
+      return now - entry.second.heard_at > kSenderTimeout;
+    });
+  }
+  const double own_load = compute_load(own_);
+  is_delayed_ = own_.are_readings_older_than(kRequestAge);
+  if (is_delayed_) guests_.pacing_requested_at = now;
+  if (now >= request_at_ && is_delayed_ && own_load <= 1) request_pacing();
+  const seconds own_interval = compute_pacing_interval(own_, own_load);
+  own_.feedback = {own_interval > 0s, own_interval > 0s ? own_interval : compute_spread()};
+  const seconds guest_interval = compute_pacing_interval(guests_, own_load + compute_load(guests_));
+  guests_.feedback = {guest_interval > 0s, guest_interval};
+}
+
+double DemandMeter::compute_load(const Group& group) const {
   const std::chrono::duration<double> reading_time =
       kCapacityFrameTimes * network_.get_frame_time();
   double load = 0;
-  for (const auto& [id, sender] : senders_) {
+  for (const auto& [id, sender] : group.senders) {
     if (sender.interval_count == 0) continue;
     load += reading_time / (sender.mean_interval + kSendTimeResolution / sender.interval_count);
   }
-  return load > 1;
-}
-
-bool DemandMeter::are_readings_older_than(Duration age) const {
-  const auto late_count =
-      std::ranges::count_if(senders_, [age](const auto& entry) { return entry.second.age > age; });
-  return late_count * kLateShareDivisor > std::ssize(senders_);
+  return load;
 }
 
 void DemandMeter::request_pacing() {
@@ -93,13 +105,14 @@ void DemandMeter::request_pacing() {
   }
 }
 
-seconds DemandMeter::compute_pacing_interval() const {
-  // Pacing makes this pump's readings later, so only the other pump can tell when it may end.
-  if (!pacing_requested_at_ || !are_readings_older_than(kMaxTimelyAge) || !is_overloaded())
+seconds DemandMeter::compute_pacing_interval(const Group& group, double load) const {
+  // Pacing makes these readings later, so only the requester can tell when it may end.
+  if (!group.pacing_requested_at || load <= 1 || !group.are_readings_older_than(kMaxTimelyAge))
     return {};
-  const Duration interval = std::ssize(senders_) * DemandFeedback::kPacedMessageCount *
+  const Duration interval = std::ssize(group.senders) * DemandFeedback::kPacedMessageCount *
                             kPacedFrameTimes * network_.get_frame_time();
-  const double decay = std::exp2((*pacing_requested_at_ - clock_.get_time()) / kPacingHalfLife);
+  const double decay =
+      std::exp2((*group.pacing_requested_at - clock_.get_time()) / kPacingHalfLife);
   return std::chrono::round<seconds>(decay * std::min<Duration>(interval, kMaxPacingInterval));
 }
 
@@ -107,7 +120,7 @@ seconds DemandMeter::compute_spread() const {
   if (!network_.is_low_power()) return {};
   // While a burst arrives, the previous one is the only complete one.
   std::map<seconds, std::int64_t> reading_counts;
-  for (const auto& [id, sender] : senders_) {
+  for (const auto& [id, sender] : own_.senders) {
     ++reading_counts[sender.sent_at];
     if (sender.mean_interval > kBurstTime)
       ++reading_counts[sender.sent_at - std::chrono::round<seconds>(sender.mean_interval)];

@@ -13,13 +13,17 @@ class DemandMeter {
  public:
   DemandMeter(Clock& clock, Network& network) : clock_(clock), network_(network) {}
 
-  /// Takes each controller's readings once and in order. `sent_at` is on one clock for all.
-  void record_reading(NodeId controller, std::chrono::seconds sent_at, Duration age);
+  /// Takes each controller's readings once and in order. `sent_at` is on one clock for all. A
+  /// guest reports to this pump as its standby.
+  void record_reading(NodeId controller, std::chrono::seconds sent_at, Duration age,
+                      bool is_guest = false);
   /// Another pump is within its capacity, but gets its readings late. The request is not
   /// authenticated, because it affects only a pump that is overloaded and late itself.
-  void record_pacing_request() { pacing_requested_at_ = clock_.get_time(); }
+  void record_pacing_request();
   /// Also sends this pump's pacing requests.
-  DemandFeedback get_feedback();
+  DemandFeedback get_feedback(bool is_guest = false);
+  /// True if the readings of many of the pump's own controllers were late, as of the last receipt.
+  bool is_delayed() const { return is_delayed_; }
 
  private:
   struct Sender {
@@ -32,20 +36,30 @@ class DemandMeter {
     Duration age{};
   };
 
-  bool is_overloaded() const;
-  bool are_readings_older_than(Duration age) const;
+  /// The pump's own controllers, or its guests.
+  struct Group {
+    std::map<NodeId, Sender> senders;
+    DemandFeedback feedback;
+    std::optional<Instant> pacing_requested_at;
+
+    bool are_readings_older_than(Duration age) const;
+  };
+
+  void update_feedback();
+  /// Returns the demand as a share of the pump's capacity.
+  double compute_load(const Group& group) const;
   void request_pacing();
-  /// Zero if the controllers need no pacing.
-  std::chrono::seconds compute_pacing_interval() const;
+  /// Zero if `group` needs no pacing at the demand `load`.
+  std::chrono::seconds compute_pacing_interval(const Group& group, double load) const;
   std::chrono::seconds compute_spread() const;
 
   Clock& clock_;
   Network& network_;
-  std::map<NodeId, Sender> senders_;
-  DemandFeedback feedback_;
+  Group own_;
+  Group guests_;
+  bool is_delayed_ = false;
   Instant update_at_{};
   Instant request_at_{};
-  std::optional<Instant> pacing_requested_at_;
 };
 
 }  // namespace fieldmesh

@@ -1,6 +1,7 @@
 #include "pump/inventory_requester.h"
 
 #include "core/transport/segment.h"
+#include "pump/pump_limits.h"
 
 namespace fieldmesh {
 namespace {
@@ -12,9 +13,10 @@ constexpr Duration kMaxRequestInterval = 1h;
 
 }  // namespace
 
-void InventoryRequester::restart_timeout(NodeId controller) {
+void InventoryRequester::restart_timeout(NodeId controller, bool is_on_standby) {
+  const Duration timeout = is_on_standby ? kMaxStandbySilence : kMinRequestInterval;
   if (is_inventory_owed_(controller))
-    timers_[controller] = {context_.clock.get_time() + context_.add_jitter(kMinRequestInterval)};
+    timers_[controller] = {context_.clock.get_time() + context_.add_jitter(timeout)};
 }
 
 void InventoryRequester::run_timers() {

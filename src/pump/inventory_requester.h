@@ -15,8 +15,9 @@ class InventoryRequester {
   InventoryRequester(const TransportContext& context, std::function<bool(NodeId)> is_inventory_owed)
       : context_(context), is_inventory_owed_(std::move(is_inventory_owed)) {}
 
-  /// Call when `controller` has sent a segment, or may have moved.
-  void restart_timeout(NodeId controller);
+  /// Call when `controller` has sent a segment, or may have moved. A controller that
+  /// `is_on_standby` sends its messages at its own pace, and is asked only after it has left.
+  void restart_timeout(NodeId controller, bool is_on_standby);
   void run_timers();
   Instant get_deadline() const { return timers_.empty() ? kNever : scan_at_; }
 

@@ -57,7 +57,7 @@ void PumpSession::handle_restore() {
   writes_.stage_controller(controller_, *record_);
 }
 
-void PumpSession::handle_hello(const SessionHello& hello) {
+void PumpSession::handle_hello(const SessionHello& hello, SessionResponder& responder) {
   if (hello == last_hello_) {
     if (handshake_) handshake_->is_reply_due = true;
     return;
@@ -76,10 +76,9 @@ void PumpSession::handle_hello(const SessionHello& hello) {
                            request.first,
                            request.anchor,
                            take_prefix<Bytes<4>>(state.digest),
-                           record.disk_generation,
-                           record.is_doubt_from_boot};
-  const auto response =
-      respond_to_hello(context_.crypto, context_.entropy, context_.identity, hello, offer);
+                           record.disk_generation};
+  const auto response = responder.respond_to_hello(context_.crypto, context_.entropy,
+                                                   context_.identity, hello, offer);
   if (!response) return;
   handshake_ = std::make_unique<Handshake>(Handshake{.response = *response});
   last_hello_ = hello;
@@ -155,8 +154,9 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
       control.origin = record_->readings.position_time.origin;
     replies.push_segment(controller_, context_.seal_control(record_->keys, control));
   } else if (is_receipt_due_) {
-    const ReceiptContent content{record_->readings.request.position, record_->highest_counter,
-                                 context_.demand.get_feedback()};
+    const ReceiptContent content{
+        record_->readings.request.position, record_->highest_counter,
+        context_.demand.get_feedback(record_->readings.request.is_standby)};
     replies.push_receipt(controller_, seal_receipt(context_.crypto, record_->keys, content));
   }
   is_request_due_ = is_receipt_due_ = is_receipt_loss_suspected_ = false;
@@ -272,8 +272,9 @@ void PumpSession::handle_page(const InventoryPage& page, const ClockSample& cloc
   // The controller then knows the whole request from the position.
   const bool is_receipt_enough =
       page.accepts_receipt && !page.entries.empty() && request.page_number == page.number &&
-      request.end == kNoEnd && !request.needs_rescan() &&
-      request.position == MessageId{(page.entries.end() - 1)->stream, page.get_end()};
+      request.end == kNoEnd && request.is_ordered && !request.needs_rescan() &&
+      request.position.stream == (page.entries.end() - 1)->stream &&
+      request.begin == (page.entries.size() > 1 ? (page.entries.end() - 2)->end : page.begin);
   (is_receipt_enough ? is_receipt_due_ : is_request_due_) = true;
 }
 

@@ -81,7 +81,7 @@ class PumpSession {
     return compute_backoff(kMinSolicitationInterval, solicitation_count_++, kKeepaliveInterval);
   }
 
-  void handle_hello(const SessionHello& hello);
+  void handle_hello(const SessionHello& hello, SessionResponder& responder);
   /// Returns false if `segment` cannot be opened under `state` and should be rejected.
   [[nodiscard]] bool handle_segment(const UpHeader& header, ByteView segment,
                                     const RevocationState& state);

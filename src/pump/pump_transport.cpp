@@ -86,7 +86,7 @@ void PumpTransport::handle_state_change() {
     const bool has_left = is_moved && !session.keeps_commands_as_standby();
     if ((has_left || is_revoked) && (!is_deferred || (is_revoked && session.get_record())))
       session.handle_departure();
-    inventories_.restart_timeout(controller);
+    inventories_.restart_timeout(controller, session.is_on_standby());
     commands_.schedule_session(controller);
   }
   valve_doubt_check_at_ = earlier_opens_end_at_;
@@ -308,7 +308,7 @@ tl::expected<MessageId, SendError> PumpTransport::commit_command(
 void PumpTransport::handle_hello(NodeId origin, const SessionHello& hello) {
   if (hello.certificate.id != origin || (replies_.is_full() && !has_queued_command(origin))) return;
   PumpSession& session = get_or_create_session(origin);
-  session.handle_hello(hello);
+  session.handle_hello(hello, responder_);
   if (session.is_unused()) {
     sessions_.erase(origin);
     unanswered_.erase(origin);
@@ -334,7 +334,7 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
     if (is_opened) {
       unanswered_.insert(origin);
       if (get_provisioned_pump(origin) != known_pump_id) apply_loans(origin, session->second);
-      inventories_.restart_timeout(origin);
+      inventories_.restart_timeout(origin, session->second.is_on_standby());
       settings_.handle_contact(origin, session->second.take_settings_news());
       return commands_.handle_contact(session->second);
     }

@@ -155,6 +155,7 @@ class PumpTransport {
   PumpStore& store_;
   GroupCommit writes_;
   ReplyQueue replies_;
+  SessionResponder responder_;
   Quarantine quarantine_{
       context_, [this](bool includes_moved) { return list_controller_ids(includes_moved); }};
   LoanTracker loans_{context_, store_, writes_};

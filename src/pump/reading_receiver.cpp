@@ -162,7 +162,7 @@ void ReadingReceiver::store_message(const BufferedMessage& message) {
   if (kind != MessageKind::kValve && sent_at != PumpTime{}) {
     context_.demand.record_reading(controller_,
                                    std::chrono::floor<std::chrono::seconds>(to_unix_time(sent_at)),
-                                   to_unix_time(now) - to_unix_time(sent_at));
+                                   to_unix_time(now) - to_unix_time(sent_at), request.is_standby);
   }
   InboxMessage stored{.source = controller_,
                       .id = id,

@@ -67,6 +67,8 @@ SummarySource make_summary_source(PumpTransport& transport, const PumpContext& c
               },
           .solicit_confirmation =
               [&transport, &context](NodeId id) {
+                // The confirmation is then probably queued, and a ping would lengthen the queues.
+                if (context.demand.is_delayed()) return true;
                 return transport.send_ping(id) || context.network.has_segment_capacity();
               },
           .build_status =

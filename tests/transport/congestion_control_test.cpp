@@ -135,6 +135,7 @@ class DemandMeterTest : public testing::Test {
     int interval_s = 0;
     bool is_synchronized = false;
     Duration age{};
+    bool is_guest = false;
   };
 
   DemandMeterTest() { network.other_pump_ids.push_back(NodeId{9000}); }
@@ -144,7 +145,7 @@ class DemandMeterTest : public testing::Test {
       const auto now = std::chrono::floor<std::chrono::seconds>(environment.now.time_since_epoch());
       for (std::uint32_t id = 1; id <= workload.sender_count; ++id) {
         if ((step + (workload.is_synchronized ? 0 : id)) % workload.interval_s == 0)
-          meter.record_reading(NodeId{id}, now, workload.age);
+          meter.record_reading(NodeId{id}, now, workload.age, workload.is_guest);
       }
     }
     if (is_pacing_requested) meter.record_pacing_request();
@@ -181,6 +182,17 @@ TEST_F(DemandMeterTest, LightPumpRequestsPacingFromNearPumpsWhileItIsLate) {
   environment.path.settings.route_cost = 40;
   measure_workload({10, 1, false, 1min});
   EXPECT_THAT(environment.path.history, testing::SizeIs(1));
+}
+
+TEST_F(DemandMeterTest, GuestsYieldToLateControllersOfThePumpAndAreNotItsDemand) {
+  is_pacing_requested = false;
+  measure_workload({.sender_count = 300, .interval_s = 1, .age = 1min, .is_guest = true});
+  EXPECT_FALSE(meter.get_feedback(/*is_guest=*/true).is_overloaded);
+  meter.record_reading(NodeId{1000}, 0s, 1min);
+  environment.now += 1s;
+  EXPECT_TRUE(meter.get_feedback(/*is_guest=*/true).is_overloaded);
+  EXPECT_FALSE(meter.get_feedback().is_overloaded);
+  EXPECT_EQ(environment.path.count_segments(SegmentType::kPacingRequest), 1U);
 }
 
 TEST_F(DemandMeterTest, BacklogAndSilentControllersAreNotDemand) {
@@ -313,17 +325,23 @@ TEST_F(SegmentPriorityTest, LateConfirmationOfASessionDoesNotDelayARetry) {
   EXPECT_THAT(pump.acknowledged, testing::SizeIs(1));
 }
 
-TEST_F(SegmentPriorityTest, IdleSessionAfterCongestionIsConfirmedOnlyWhenNeeded) {
+TEST_F(SegmentPriorityTest, IdleSessionAfterCongestionIsConfirmedAtOnce) {
   path.settings.is_congested = true;
   controller.restart_node();
   run_for(5s);
   path.settings.is_congested = false;
   run_for(10s);
   EXPECT_EQ(path.count_segments(SegmentType::kHelloReply), 1U);
-  EXPECT_EQ(path.count_segments(SegmentType::kUpControl), 0U);
-  pump.send_messages(1);
-  run_for(1s);
-  EXPECT_THAT(pump.acknowledged, testing::SizeIs(1));
+  EXPECT_EQ(path.count_segments(SegmentType::kUpControl), 1U);
+}
+
+TEST_F(SegmentPriorityTest, BootWithAWaitingReadingTakesNoControlSegmentFromThePump) {
+  controller.restart_node();
+  controller.transport->set_battery_percent(80);
+  controller.send_messages(1);
+  run_for(3min);
+  EXPECT_THAT(pump.read_numbers(), testing::SizeIs(1));
+  EXPECT_EQ(path.count_segments(SegmentType::kDownControl), 0U);
 }
 
 }  // namespace

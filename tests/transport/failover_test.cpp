@@ -152,15 +152,46 @@ TEST_F(FailoverTest, OutageOfAllPumpsEndsAFailover) {
   EXPECT_EQ(pump.read_numbers(), make_numbers(0, 25));
 }
 
-TEST_F(FailoverTest, BacklogToAQueueingStandbyIsPaced) {
+TEST_F(FailoverTest, BacklogOfAnyLengthToAQueueingStandbyIsPaced) {
   path.unreachable_ids = {kPumpId};
   path.settings.latency = 4s;
-  controller.send_messages(3);
+  controller.send_messages(8);
   while (standby.read_numbers(MessageKind::kStandby).empty()) run_for(1s);
-  run_for(35s);
+  run_for(15s);
   EXPECT_EQ(standby.read_numbers(MessageKind::kStandby).size(), 1U);
   run_for(30s);
   EXPECT_EQ(standby.read_numbers(MessageKind::kStandby).size(), 3U);
+  path.settings.latency = 50ms;
+  run_for(25s);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 8));
+}
+
+TEST_F(FailoverTest, HandshakeWithTheStandbyPrecedesTheTimeout) {
+  path.silent_ids = {kPumpId};
+  path.history.clear();
+  controller.send_messages(1);
+  run_for(40s);
+  EXPECT_EQ(path.count_segments(SegmentType::kHelloReply), 1U);
+  EXPECT_EQ(get_standby_id(), kNoNode);
+  EXPECT_THAT(standby.transport->list_controllers(), IsEmpty());
+  run_for(20s);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 1));
+  EXPECT_EQ(path.count_segments(SegmentType::kHello), 1U);
+}
+
+TEST_F(FailoverTest, StandbyThatRestartsAfterTheEarlyHandshakeGetsAnother) {
+  path.silent_ids = {kPumpId};
+  send_readings(1);
+  standby.restart_node();
+  send_readings(2);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 3));
+}
+
+TEST_F(FailoverTest, StandbyWithoutARecordLearnsThatItIsNotTheOwner) {
+  const auto id = standby.transport->send_valve_command(kControllerId, kCloseCommand);
+  ASSERT_TRUE(id);
+  run_for(1min);
+  EXPECT_EQ(standby.transport->get_message_state(kControllerId, *id), MessageState::kFailed);
 }
 
 TEST_F(FailoverTest, SecondStandbyReplacesASilentOne) {

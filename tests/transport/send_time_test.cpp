@@ -239,14 +239,27 @@ TEST_F(SendTimeTest, ReadingsThatWaitedInOneQueueDoNotMoveTheClockOrigin) {
   EXPECT_LE(std::chrono::abs(to_wall_time(messages.back().sent_at).value() - sent_at), 1s);
 }
 
+TEST_F(SendTimeTest, ControllerAsksForTheOriginThatASlowHandshakeCouldNotGive) {
+  path.settings.latency = 2s;
+  controller.restart_node();
+  run_for(20s);
+  path.settings.latency = 50ms;
+  path.history.clear();
+  for (int count = 0; count < 10; ++count) {
+    controller.send_messages(1);
+    run_for(30s);
+  }
+  EXPECT_EQ(path.count_segments(SegmentType::kDownControl), 1U);
+}
+
 TEST_F(SendTimeTest, ReplyDatesTheAnsweredHelloOrElseTheFirst) {
   SessionInitiator initiator(environment.crypto, environment, controller.identity);
   std::vector<SessionHello> hellos;
   for (int second = 1; second <= 20; ++second)
     hellos.push_back(parse_session_hello(initiator.make_hello(Instant{1s * second})).value());
   const auto find_send_time = [&](const SessionHello& hello) {
-    const auto response =
-        respond_to_hello(environment.crypto, environment, pump.identity, hello, {});
+    const auto response = SessionResponder().respond_to_hello(environment.crypto, environment,
+                                                              pump.identity, hello, {});
     return initiator.open_reply(response.value().reply, pump.identity.get_id())
         .value()
         .hello_sent_at;

@@ -36,7 +36,6 @@ void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {
   if (is_revoked_) return;
   const SegmentType type = get_segment_type(segment);
   if (type == SegmentType::kHelloReply) return handle_reply(segment);
-  page_deferred_until_.reset();
   if (type == SegmentType::kReject) return session_.handle_reject(segment);
   if (type == SegmentType::kSolicitation) return handle_solicitation();
   const auto header = parse_down_header(segment);
@@ -139,8 +138,6 @@ void ControllerTransport::run_timers() {
   reporter_.run_timers();
   track_reachability();
   if (outbox_.get_queued_count() > 0) session_.expedite_hello();
-  if (outbox_.get_queued_count() > 0 || page_deferred_until_ <= context_.clock.get_time())
-    page_deferred_until_.reset();
   check_pump_boot();
   check_failover();
   while (get_send_deadline() <= context_.clock.get_time()) send_next_segment();
@@ -201,7 +198,7 @@ void ControllerTransport::check_failover() {
                           .answer_count = ranges_.get_answer_count(),
                           .round_trip = ranges_.get_window().scale_interval({})});
   former_pumps_.set_failover(failover_.is_failover_active());
-  if (failover_.is_failover_active()) page_deferred_until_.reset();
+  former_pumps_.set_failover_expected(failover_.is_failover_expected());
   if (failover_.take_probe() && is_idle && is_range_open && !unreachable_since_)
     session_.send_segment(SegmentType::kProbe, ranges_.get_head(), {});
 }
@@ -234,7 +231,6 @@ void ControllerTransport::maintain_store() {
 }
 
 Instant ControllerTransport::get_send_deadline() const {
-  if (page_deferred_until_) return *page_deferred_until_;
   const bool is_expedited = session_.is_open() ? receiver_.is_status_due() || is_valve_status_due()
                                                : session_.is_expedited();
   const Network& network = context_.network;
@@ -285,7 +281,6 @@ void ControllerTransport::handle_solicitation() {
 }
 
 void ControllerTransport::handle_reply(ByteView segment) {
-  const bool has_yielded = session_.has_idle_hello_timed_out();
   const auto offer = session_.handle_reply(segment);
   if (!offer) return;
   failover_.handle_owner_change();
@@ -294,15 +289,6 @@ void ControllerTransport::handle_reply(ByteView segment) {
     valve_.abandon_opening();
   const auto departure_bits = outbox_.find_departure_bits(receiver_.get_position().stream);
   if (!outbox_.record_pump(receiver_.get_position().stream)) return session_.close_session();
-  // Other handshakes probably congest the path, so the page replaces the first keepalive.
-  if (has_yielded) {
-    // A restarted pump hears its other controllers within the same spread.
-    const Duration spread = std::max(get_spread_interval(context_), kMinPathRefreshSpread);
-    const Duration delay = context_.add_jitter(kKeepaliveInterval);
-    page_deferred_until_ =
-        context_.clock.get_time() +
-        (offer->needs_contact ? std::min(delay, context_.generate_delay(spread)) : delay);
-  }
   store_.skip_lost_messages(offer->acknowledged_position);
   receiver_.start_session(offer->first_command, offer->command_anchor, departure_bits);
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);

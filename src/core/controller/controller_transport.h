@@ -110,8 +110,6 @@ class ControllerTransport {
   /// The one that apply_assignment() last followed.
   AssignmentTableId assignment_table_;
   Instant resume_at_{};
-  /// Set while a new session waits for a message, a segment from the pump or this time.
-  std::optional<Instant> page_deferred_until_;
   /// Set while the store is erasing a page.
   std::optional<Instant> next_maintenance_at_;
 };

@@ -71,7 +71,14 @@ Instant FailoverDetector::get_retry_time(Instant sent_at) const {
 
 Instant FailoverDetector::get_deadline() const {
   if (needs_standby() && is_standby_reachable() == standbys_lost_at_.has_value()) return Instant{};
-  return std::min(timeout_at_, probe_at_);
+  return std::min(
+      {timeout_at_, probe_at_, is_failover_expected() ? kNever : get_expectation_time()});
+}
+
+Instant FailoverDetector::get_expectation_time() const {
+  // A recovering owner is probably just busy with the handshakes and backlogs of its controllers.
+  if (!silent_since_ || timeout_at_ == kNever || is_recovering_) return kNever;
+  return *silent_since_ + (timeout_at_ - *silent_since_) / 3;
 }
 
 bool FailoverDetector::is_standby_reachable() const {

@@ -29,6 +29,8 @@ class FailoverDetector {
 
   /// True from the timeout until the owner has answered and caught up.
   bool is_failover_active() const { return is_active_; }
+  /// True once the owner has been silent for a third of the timeout.
+  bool is_failover_expected() const { return context_.clock.get_time() >= get_expectation_time(); }
   /// The controller has another owner.
   void reset_state();
   void update_state(const OwnerState& owner);
@@ -45,6 +47,7 @@ class FailoverDetector {
  private:
   bool needs_standby() const { return silent_since_ || is_active_; }
   bool is_standby_reachable() const;
+  Instant get_expectation_time() const;
   /// Restarts the silence after an outage of all standbys, which the owner has probably shared.
   void track_standbys();
   Instant compute_timeout(const OwnerState& owner) const;

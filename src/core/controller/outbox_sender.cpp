@@ -65,11 +65,19 @@ void OutboxSender::send_keepalive(SegmentPriority priority) {
 
 DeviceReport OutboxSender::take_report() {
   report_counter_ = session_.get_next_counter();
+  if (reporter_.has_urgent_change()) change_counter_ = report_counter_;
   return reporter_.take_report();
 }
 
 void OutboxSender::confirm_report(std::uint32_t echo) {
   if (echo >= report_counter_) reporter_.confirm_report();
+}
+
+void OutboxSender::handle_page_answer(std::uint32_t first_counter) {
+  if (change_counter_ > first_counter) return;
+  reporter_.confirm_report();
+  // The answer to a report gives the origin that a slow handshake could not.
+  if (outbox_.get_clock_origin() == PumpTime{}) reporter_.mark_outdated();
 }
 
 UpControl OutboxSender::take_page_control() {

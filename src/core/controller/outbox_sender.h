@@ -37,6 +37,7 @@ class OutboxSender final : private ControlSource {
 
  private:
   UpControl take_page_control() override;
+  void handle_page_answer(std::uint32_t first_counter) override;
 
   const TransportContext& context_;
   ControllerSession& session_;
@@ -51,6 +52,8 @@ class OutboxSender final : private ControlSource {
   Instant path_lost_at_{};
   Instant refresh_at_{};
   std::uint32_t report_counter_ = 0;
+  /// UpHeader::counter of the last segment whose report had a new urgent change.
+  std::uint32_t change_counter_ = 0;
 };
 
 }  // namespace fieldmesh

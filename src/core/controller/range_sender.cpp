@@ -10,28 +10,20 @@ constexpr unsigned kMaxRepeatCount = 3;
 constexpr unsigned kMaxClockRetryCount = 2;
 /// How long an unordered range may delay a new message. Each interruption costs about two pages.
 constexpr Duration kUnorderedTimeSlice = 10s;
-/// All controllers of a dead pump reach their standby within about this time. Their second
-/// readings wait that long, so that they delay no handshake and no older reading.
-constexpr Duration kFirstStandbyInterval = 40s;
-/// Two thirds of the reading interval, so the backlog shrinks.
-constexpr Duration kStandbyInterval = 20s;
-/// The backlog of a failover at the usual reading interval. Pacing would make a longer one late.
-constexpr std::uint8_t kMaxPacedBacklogCount = 4;
-/// A backlog of this length is late anyway, or comes from a client that sends far more often.
-constexpr std::size_t kMinYieldingBacklogCount = 16;
-/// A slower handshake has crossed many relays or a queue.
-constexpr Duration kMaxUnpacedRoundTrip = 1s;
+/// A message to a standby follows the previous one after this multiple of the path's queueing
+/// delay. That bounds the queues for any number of controllers, and makes the controllers take
+/// turns.
+constexpr int kStandbyPacingFactor = 4;
+/// Two thirds of the usual reading interval, so the backlog of every controller shrinks.
+constexpr Duration kMaxStandbyInterval = 20s;
 
 }  // namespace
 
 void RangeSender::start_session(const ResumePoint& resume_point) {
   request_ = {};
   highest_echo_ = 0;
-  paced_until_ = {};
-  paced_begin_ = {};
   clock_retry_count_ = 0;
   window_.record_round_trip(context_.clock.get_time() - session_.get_last_send_time());
-  paced_count_ = window_.get_latest_round_trip() > kMaxUnpacedRoundTrip ? kMaxPacedBacklogCount : 0;
   last_ordered_ = resume_point.id;
   prioritize_backlog();
   start_page(outbox_.find_resume_sequence(resume_point));
@@ -96,7 +88,10 @@ void RangeSender::follow_request(const RangeRequest& request, std::optional<Dura
   const bool was_range_open = std::exchange(is_range_open_, true);
   request_ = request;
   is_reconciled_ = request.end == kNoEnd && !request.needs_rescan();
-  if (!was_range_open) range_opened_at_ = context_.clock.get_time();
+  if (!was_range_open) {
+    range_opened_at_ = context_.clock.get_time();
+    source_.handle_page_answer(page_counter_);
+  }
   if (is_preemption_due()) {
     prioritize_backlog();
     return start_page(request.position.sequence);
@@ -170,30 +165,11 @@ void RangeSender::send_next_segment() {
     session_.send_segment(SegmentType::kProbe, get_head(), {});
     return window_.record_send();
   }
-  const bool is_standby = context_.pump_id == outbox_.get_standby_id();
-  const bool can_wait = is_standby && get_backlog_count() >= kMinYieldingBacklogCount;
-  if (!send_message(get_sent_count(),
-                    can_wait ? SegmentPriority::kDiscardable : SegmentPriority::kNormal))
-    return;
-  if (is_standby) pace_standby_messages();
+  if (!send_message(get_sent_count(), SegmentPriority::kNormal)) return;
+  message_sent_at_ = context_.clock.get_time();
   if (is_range_open_) return window_.record_send();
   ++early_count_;
   session_.ignore_last_reject();  // The pump cannot open it before the page.
-}
-
-void RangeSender::pace_standby_messages() {
-  const SequenceNumber next = get_head().sequence + get_sent_count() + 1;
-  if (next <= paced_begin_ || !may_pace_backlog()) return;
-  if (paced_count_ == 0 && !window_.is_path_queueing()) return;
-  if (paced_count_ > 0) --paced_count_;
-  const bool is_first = std::exchange(paced_begin_, next) == SequenceNumber{};
-  paced_until_ = context_.clock.get_time() + (is_first ? kFirstStandbyInterval : kStandbyInterval);
-}
-
-/// A long backlog of an overloaded owner must not delay the standby's own controllers.
-bool RangeSender::may_pace_backlog() const {
-  return get_backlog_count() <= kMaxPacedBacklogCount ||
-         (get_backlog_count() >= kMinYieldingBacklogCount && window_.is_path_queueing());
 }
 
 std::size_t RangeSender::get_backlog_count() const {
@@ -204,9 +180,13 @@ std::size_t RangeSender::get_backlog_count() const {
 Instant RangeSender::get_send_time() const {
   if (!has_unsent_segment()) return kNever;
   const Instant time = is_range_open_ ? window_.get_send_time() : Instant{};
-  const bool is_paced = !is_page_due() && may_pace_backlog() &&
-                        get_head().sequence + get_sent_count() >= paced_begin_;
-  return is_paced ? std::max(time, paced_until_) : time;
+  if (is_page_due() || context_.pump_id != outbox_.get_standby_id()) return time;
+  // Only an answer shows what the other controllers of the dead pump have done to the path.
+  if (get_sent_count() > 0 && (!is_range_open_ || window_.get_queueing_delay() > Duration{}))
+    return kNever;
+  return std::max(
+      time, message_sent_at_ +
+                std::min(kStandbyPacingFactor * window_.get_queueing_delay(), kMaxStandbyInterval));
 }
 
 bool RangeSender::has_unsent_segment() const {
@@ -219,7 +199,9 @@ bool RangeSender::has_unsent_segment() const {
 }
 
 bool RangeSender::is_page_only_clock_sample() const {
-  return outbox_.is_of_this_boot(get_head().sequence) && outbox_.get_clock_origin() == PumpTime{} &&
+  // A standby's copy must not wait for further round trips. The owner dates the reading again.
+  return context_.pump_id != outbox_.get_standby_id() &&
+         outbox_.is_of_this_boot(get_head().sequence) && outbox_.get_clock_origin() == PumpTime{} &&
          session_.get_origin_bound() == PumpTime{};
 }
 
@@ -259,7 +241,9 @@ void RangeSender::predict_request(const InventoryPage& page) {
                   {entry.stream, begin},
                   entry.is_open ? kNoEnd : entry.end,
                   /*is_ordered=*/true};
-      page_accepts_receipt_ = entry.end == begin;
+      // A receipt may be held, which would make the page seem too slow to date the messages.
+      page_accepts_receipt_ = entry.end == begin || (entry.is_open && entry.is_running_boot &&
+                                                     !is_page_only_clock_sample());
       return;
     }
     // The pump probably lacks these, and requests them first.

@@ -13,6 +13,8 @@ class ControlSource {
  public:
   /// The result has a report, which names the boot.
   virtual UpControl take_page_control() = 0;
+  /// The pump has stored a copy of the page whose first transmission had `first_counter`.
+  virtual void handle_page_answer(std::uint32_t /*first_counter*/) {}
 
  protected:
   ~ControlSource() = default;
@@ -76,9 +78,6 @@ class RangeSender {
   bool is_page_only_clock_sample() const;
   /// When the next page or message may be sent, or kNever if there is none.
   Instant get_send_time() const;
-  /// Delays the message after the one that is being sent to a standby, if the path is slow.
-  void pace_standby_messages();
-  bool may_pace_backlog() const;
   /// Returns false if a later answer has overtaken this one.
   bool record_answer(std::uint16_t echo, bool is_behind);
   /// Takes a request for the current page.
@@ -114,9 +113,7 @@ class RangeSender {
   /// The end of the log at the last prioritize_backlog().
   SequenceNumber backlog_end_{};
   Instant range_opened_at_{};
-  /// The messages from `paced_begin_` on wait until `paced_until_`. Zero at a session's start.
-  Instant paced_until_{};
-  SequenceNumber paced_begin_{};
+  Instant message_sent_at_{};
   /// UpHeader::counter of the current page's first transmission.
   std::uint32_t page_counter_ = 0;
   std::uint32_t answer_count_ = 0;
@@ -135,8 +132,6 @@ class RangeSender {
   std::uint8_t repeat_count_ = 0;
   /// The pages that this session has added to give the pump a less delayed ClockSample.
   std::uint8_t clock_retry_count_ = 0;
-  /// The further messages to a standby that are paced even without queueing.
-  std::uint8_t paced_count_ = 0;
 };
 
 }  // namespace fieldmesh

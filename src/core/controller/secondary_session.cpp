@@ -10,6 +10,7 @@ namespace {
 constexpr int kTimeoutFactor = 4;
 constexpr Duration kMinRetryInterval = 10s;
 constexpr Duration kWitnessPollInterval = 2s;
+constexpr int kReservedStartCount = 12;
 
 }  // namespace
 
@@ -28,7 +29,9 @@ SecondarySession::SecondarySession(const TransportContext& context, const FlashM
 void SecondarySession::handle_segment(NodeId origin, ByteView segment) {
   const SegmentType type = get_segment_type(segment);
   const bool has_close = type == SegmentType::kDownValve;
-  if (has_close || type == SegmentType::kInventoryRequest)
+  // A standby that has lost its record takes itself for the owner, until a page corrects that.
+  const bool is_solicited = type == SegmentType::kSolicitation && is_listed_standby(origin);
+  if (has_close || is_solicited || type == SegmentType::kInventoryRequest)
     handle_exchange_request(origin, has_close);
   if (!is_active() || origin != context_.pump_id || !is_former_pump(origin)) return;
   if (type == SegmentType::kReject) return session_.handle_reject(segment);
@@ -44,6 +47,7 @@ void SecondarySession::handle_segment(NodeId origin, ByteView segment) {
 }
 
 void SecondarySession::handle_exchange_request(NodeId pump_id, bool has_close) {
+  cancel_preparation();
   if (pump_id != context_.pump_id) {
     context_.network.require_route(pump_id);
     if (!context_.network.is_reachable(pump_id)) return;
@@ -56,7 +60,7 @@ void SecondarySession::handle_exchange_request(NodeId pump_id, bool has_close) {
 void SecondarySession::handle_reply(ByteView segment) {
   const auto offer = session_.handle_reply(segment);
   if (!offer) return;
-  if (is_on_standby()) {
+  if (is_on_standby() || is_preparing_) {
     // The boot may end before the owner returns, which could then date none of its messages.
     if (const auto time = session_.estimate_clock_origin(*offer);
         time && outbox_.get_clock_origin() == PumpTime{}) {
@@ -85,7 +89,7 @@ void SecondarySession::handle_valve_change() {
 }
 
 void SecondarySession::handle_receipt(NodeId origin, const Receipt& receipt) {
-  if (origin != context_.pump_id || !session_.is_open()) return;
+  if (origin != context_.pump_id || !session_.is_open() || is_preparing_) return;
   ranges_.handle_receipt(receipt);
   check_progress();
 }
@@ -119,6 +123,7 @@ void SecondarySession::run_timers() {
     if (is_former_pump(pump_id)) context_.network.require_route(pump_id);
     if (!is_active() && get_start_time(pump_id) <= now) start_exchange(pump_id);
   });
+  if (get_preparation_time() <= now) prepare_failover();
   if (is_on_standby() && (outbox_.get_queued_count() > 0 || valve_.get_close_time()))
     session_.expedite_hello();
   while (is_active() && get_send_deadline() <= now) send_next_segment();
@@ -132,7 +137,15 @@ void SecondarySession::follow_failover() {
     if (session_.is_open()) ranges_.restart_inventory();
     restart_timeout(now);
   }
+  if (!(is_failover_ || is_failover_expected_) || !is_listed_standby(context_.pump_id))
+    cancel_preparation();
   if (!is_failover_ || now < standby_retry_at_) return;
+  if (is_preparing_ && context_.network.is_reachable(context_.pump_id)) {
+    is_preparing_ = false;
+    outbox_.set_standby_id(context_.pump_id);
+    return restart_timeout(now);
+  }
+  cancel_preparation();
   if (!is_on_standby()) return start_standby_session(choose_standby(kNoNode));
   follow_closer();
   if (now < timeout_at_) return;
@@ -181,6 +194,23 @@ void SecondarySession::start_standby_session(NodeId pump_id) {
   start_exchange(pump_id);
 }
 
+Instant SecondarySession::get_preparation_time() const {
+  const bool is_useful = is_failover_expected_ && !is_failover_ && !is_active() &&
+                         is_state_confirmed_ && choose_standby(kNoNode) != kNoNode;
+  // A flapping owner must leave most of the budget to the former pumps.
+  return is_useful ? start_budget_.get_available_time(kReservedStartCount) : kNever;
+}
+
+void SecondarySession::prepare_failover() {
+  start_exchange(choose_standby(kNoNode));
+  is_preparing_ = true;
+  timeout_at_ = kNever;
+}
+
+void SecondarySession::cancel_preparation() {
+  if (is_preparing_) end_exchange(/*is_complete=*/false);
+}
+
 UpControl SecondarySession::take_page_control() {
   UpControl control{.report = reporter_.build_report()};
   if (is_on_standby()) control.report->uplink = context_.network.get_uplink(context_.pump_id);
@@ -213,6 +243,7 @@ Instant SecondarySession::get_deadline() const {
     deadline = standby_retry_at_;
   if (is_on_standby() && closer_id_ != kNoNode && is_failover_)
     deadline = std::min(deadline, standby_retry_at_);
+  deadline = std::min(deadline, get_preparation_time());
   if (is_active()) return std::min({deadline, timeout_at_, get_send_deadline()});
   visit_pumps([&](NodeId pump_id) { deadline = std::min(deadline, get_start_time(pump_id)); });
   return deadline;
@@ -242,6 +273,7 @@ Instant SecondarySession::get_send_deadline() const {
     return kNever;
   }
   if (!session_.is_open()) return session_.get_hello_deadline();
+  if (is_preparing_) return kNever;
   if (valve_.is_status_due(context_.pump_id) || refused_serial_) return Instant{};
   if (!is_on_standby() && ranges_.is_reconciled()) return kNever;  // It waits for closes.
   if (!is_on_standby() || !ranges_.is_idle()) return ranges_.get_deadline();
@@ -270,7 +302,7 @@ void SecondarySession::check_progress() {
     restart_timeout(ranges_.get_window().get_send_time());
 }
 
-void SecondarySession::end_exchange(bool is_complete) {
+void SecondarySession::record_result(bool is_complete) {
   Exchange& exchange = get_or_create_exchange(context_.pump_id);
   exchange.retry_at = kNever;
   if (!is_complete) {
@@ -281,6 +313,10 @@ void SecondarySession::end_exchange(bool is_complete) {
   }
   if (context_.pump_id == requester_id_) requester_id_ = kNoNode;
   if (context_.pump_id == closer_id_) closer_id_ = kNoNode;
+}
+
+void SecondarySession::end_exchange(bool is_complete) {
+  if (!std::exchange(is_preparing_, false)) record_result(is_complete);
   refused_serial_.reset();
   standby_disk_generation_.reset();
   session_.reset_session();

@@ -13,7 +13,8 @@ namespace fieldmesh {
 /// nothing else. Nothing is stored, so each boot of the controller repeats them all.
 ///
 /// During a failover, the exchange is with a standby and does not end. It then also carries the
-/// queued messages and keepalives.
+/// queued messages and keepalives. Its handshake starts when the failover is expected. The standby
+/// learns nothing of that failover, and stores nothing, until the first page.
 ///
 /// Any exchange with a standby carries its valve closes. A standby that holds a close after the
 /// controller has left it gets a new exchange by repeating that close.
@@ -36,6 +37,7 @@ class SecondarySession final : private ControlSource {
   void schedule_exchange(NodeId pump_id);
   /// Takes effect in run_timers().
   void set_failover(bool is_failover) { is_failover_ = is_failover; }
+  void set_failover_expected(bool is_expected) { is_failover_expected_ = is_expected; }
   /// The owner has moved the valve, so a standby must not rely on its last observation.
   void handle_valve_change();
   void set_battery_percent(std::optional<std::uint8_t> percent) {
@@ -79,6 +81,11 @@ class SecondarySession final : private ControlSource {
   /// Continues the failover at `closer_id_`, if that is the other standby.
   void follow_closer();
   void start_standby_session(NodeId pump_id);
+  /// Returns the earliest time for prepare_failover(), or kNever.
+  Instant get_preparation_time() const;
+  /// Starts the handshake with a standby, and withholds the first page.
+  void prepare_failover();
+  void cancel_preparation();
   void send_next_segment();
   Instant get_start_time(NodeId pump_id) const;
   Instant get_send_deadline() const;
@@ -86,6 +93,8 @@ class SecondarySession final : private ControlSource {
   void start_exchange(NodeId pump_id);
   /// Ends the exchange if it is complete, or else restarts its timeout if the pump has answered.
   void check_progress();
+  /// Schedules the next exchange with the pump of the running one.
+  void record_result(bool is_complete);
   void end_exchange(bool is_complete);
   void restart_timeout(Instant start_time);
 
@@ -115,6 +124,9 @@ class SecondarySession final : private ControlSource {
   NodeId closer_id_ = kNoNode;
   bool is_state_confirmed_ = false;
   bool is_failover_ = false;
+  bool is_failover_expected_ = false;
+  /// The running exchange is only the handshake for an expected failover.
+  bool is_preparing_ = false;
 };
 
 }  // namespace fieldmesh

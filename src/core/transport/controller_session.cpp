@@ -13,13 +13,15 @@ constexpr unsigned kIdleHelloTimeoutCount = 3;
 constexpr unsigned kRepliesPerHello = 3;
 constexpr int kFirstPromotionFactor = 2;
 constexpr unsigned kPromptPromotionCount = 3;
+/// Bounds the estimate of a round of handshakes. A longer round ends during the backoff.
+constexpr int kMaxRoundTimeouts = 3;
 /// Enough for a reject, a handshake and a stream request.
 constexpr Duration kExpediteTime = 6s;
 
 /// Assumes a field that is filled in every direction.
 std::int64_t estimate_nearer_count(const TransportContext& context) {
   const std::int64_t cost = context.network.get_route_cost(context.pump_id);
-  return std::min(kControllersPerSquaredCost * cost * cost, kControllersPerPump);
+  return kControllersPerSquaredCost * cost * cost;
 }
 
 /// In this time the pump can receive one segment from each controller that may be nearer to it.
@@ -32,7 +34,9 @@ Duration estimate_round_time(const TransportContext& context) {
 Duration get_spread_interval(const TransportContext& context) {
   // A long route spreads the arrivals by itself.
   const Duration transit_time = context.network.estimate_round_trip(context.pump_id);
-  return std::max(kHelloInterval * estimate_nearer_count(context) - transit_time, Duration{});
+  const Duration spread =
+      std::min(kHelloInterval * estimate_nearer_count(context), kMaxHelloSpread);
+  return std::max(spread - transit_time, Duration{});
 }
 
 void ControllerSession::record_state() {
@@ -195,7 +199,8 @@ SegmentPriority ControllerSession::choose_retry_priority(std::optional<Duration>
   const unsigned prompt_count = !round_trip && has_demand ? kPromptPromotionCount : 0;
   Duration interval = context_.get_max_timeout() * 3 / 2;
   if (promotion_count_ >= prompt_count) {
-    const Duration estimate = round_trip.value_or(3 * estimate_round_time(context_) / 2);
+    const Duration estimate = round_trip.value_or(std::min(
+        3 * estimate_round_time(context_) / 2, kMaxRoundTimeouts * context_.get_max_timeout()));
     interval =
         compute_backoff(kFirstPromotionFactor * std::max(context_.get_max_timeout(), estimate),
                         promotion_count_ - prompt_count, kMaxCongestedTimeout);

@@ -51,10 +51,6 @@ class ControllerSession {
   void expedite_segments();
   bool is_expedited() const { return context_.clock.get_time() < expedited_until_; }
   void send_hello();
-  /// True if the handshake has needed a retry, and no message or command waits for it.
-  bool has_idle_hello_timed_out() const {
-    return demand_ == Demand::kNone && hello_timeout_count_ > 1;
-  }
   /// A reject of the segment that was just sent will not close the session.
   void ignore_last_reject();
   /// Retries are discardable, except for one after each of a series of doubling intervals.

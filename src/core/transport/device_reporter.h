@@ -21,17 +21,19 @@ class DeviceReporter {
   bool is_unconfirmed() const { return retry_interval_.has_value(); }
   /// The pump has stored the last report.
   void confirm_report();
+  /// True for an unreported change that an alarm or an operator waits for.
+  bool has_urgent_change() const;
   /// True if the last report is old or unconfirmed, or has another next hop or outbox level.
   bool is_report_outdated() const;
   bool is_report_due() const { return is_report_due_; }
 
+  /// Makes the next check find a report due, which is up to kMaxReportInterval away.
+  void mark_outdated() { reported_at_ = context_.clock.get_time() - 2 * kReportRefreshInterval; }
   void handle_battery_change() { has_battery_changed_ = true; }
   /// It has no deadline, because a keepalive or a reading wakes the node once a minute.
   void run_timers();
 
  private:
-  /// True for a change that an alarm or an operator waits for.
-  bool has_urgent_change() const;
   void schedule_check();
 
   const TransportContext& context_;

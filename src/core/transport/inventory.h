@@ -48,7 +48,7 @@ struct InventoryPage {
   bool is_standby = false;
   /// The HolderLedger names this pump, so that pump has answered an earlier session.
   bool has_earlier_session = false;
-  /// No message waits for the answer, so a receipt can give it, which is cheaper.
+  /// The controller expects a request for the whole last entry, so a cheaper receipt can give it.
   bool accepts_receipt = false;
   /// Queued messages are due, so the pump defers the ranges that it would store as unordered.
   bool has_backlog = false;

@@ -84,12 +84,12 @@ void SendWindow::record_timeout(NodeId peer) {
   deadline_ = compute_deadline();
 }
 
-bool SendWindow::is_queueing(Duration round_trip) const {
+Duration SendWindow::get_queueing_threshold() const {
   // A pump has no routes to its controllers, and so no estimate.
   const Duration estimate = context_.network.estimate_round_trip(context_.pump_id);
   const Duration base =
       estimate > Duration::zero() ? std::min(estimate, min_round_trip_) : min_round_trip_;
-  return round_trip > 2 * base + context_.network.get_receipt_delay() + kTargetDelay;
+  return 2 * base + context_.network.get_receipt_delay() + kTargetDelay;
 }
 
 void SendWindow::adjust_size(std::size_t settled_count) {

@@ -33,7 +33,10 @@ class SendWindow {
   /// slow round trip is not enough, because a segment may have waited for the end of an outage.
   Duration scale_interval(Duration interval) const;
   Duration get_latest_round_trip() const { return latest_round_trips_[0]; }
-  bool is_path_queueing() const { return is_queueing(latest_round_trips_[0]); }
+  /// Returns what the latest round trip exceeds that of a path without queueing by.
+  Duration get_queueing_delay() const {
+    return std::max(get_latest_round_trip() - get_queueing_threshold(), Duration{});
+  }
   /// True if the oldest message in flight is lost, given that the peer lacks it and has a segment
   /// that was sent `echo_age` ago.
   bool is_loss_proven(Duration echo_age) const;
@@ -62,7 +65,8 @@ class SendWindow {
  private:
   Duration get_oldest_age() const { return context_.clock.get_time() - sent_at_[0]; }
   bool is_oldest_suspect() const { return sent_at_[0] < path_settles_at_; }
-  bool is_queueing(Duration round_trip) const;
+  Duration get_queueing_threshold() const;
+  bool is_queueing(Duration round_trip) const { return round_trip > get_queueing_threshold(); }
   void adjust_size(std::size_t settled_count);
   Instant compute_deadline() const;
 

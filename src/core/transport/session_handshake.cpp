@@ -11,7 +11,6 @@ namespace {
 /// disk generation 4, token 3.
 constexpr std::size_t kOfferBytes = 68;
 constexpr unsigned kHasAnchor = 0x01;
-constexpr unsigned kNeedsContact = 0x04;
 /// The controller knows the other fields of its pump's certificate.
 constexpr std::size_t kPumpCredentialBytes = sizeof(PublicKey) + sizeof(Signature);
 static_assert(1 + sizeof(PublicKey) + kPumpCredentialBytes + kOfferBytes + 2 * kTagBytes <=
@@ -88,8 +87,7 @@ ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer, const HelloToken
       .write_bytes(encode_pump_time(offer.time))
       .write_bytes(encode_message_id(offer.acknowledged_position))
       .write_bytes(encode_message_id(offer.first_command))
-      .write_u8(static_cast<std::uint8_t>((offer.command_anchor ? kHasAnchor : 0) |
-                                          (offer.needs_contact ? kNeedsContact : 0)))
+      .write_u8(offer.command_anchor ? kHasAnchor : 0)
       .write_u64(to_underlying(offer.command_anchor.value_or(StreamId{})))
       .write_bytes(offer.state_prefix)
       .write_u32(to_underlying(offer.disk_generation))
@@ -106,7 +104,6 @@ SessionOffer read_offer(Reader& reader) {
   const std::uint8_t flags = reader.read_u8();
   const StreamId anchor{reader.read_u64()};
   if (flags & kHasAnchor) offer.command_anchor = anchor;
-  offer.needs_contact = (flags & kNeedsContact) != 0;
   offer.state_prefix = reader.read_array<Bytes<4>>();
   offer.disk_generation = DiskGeneration{reader.read_u32()};
   return offer;
@@ -175,21 +172,28 @@ std::optional<SessionHello> parse_session_hello(ByteView segment) {
   return SessionHello{ephemeral_key, *certificate, token};
 }
 
-std::optional<SessionResponse> respond_to_hello(Crypto& crypto, Entropy& entropy,
-                                                const Identity& identity, const SessionHello& hello,
-                                                const SessionOffer& offer) {
+std::optional<SessionResponse> SessionResponder::respond_to_hello(Crypto& crypto, Entropy& entropy,
+                                                                  const Identity& identity,
+                                                                  const SessionHello& hello,
+                                                                  const SessionOffer& offer) {
   if (hello.certificate.role != Role::kController ||
       !verify_certificate(crypto, identity.root_key, hello.certificate)) {
     return std::nullopt;
   }
-  const auto ephemeral_private_key = entropy.generate_array<PrivateKey>();
-  const PublicKey ephemeral_key = crypto.derive_public_key(ephemeral_private_key);
+  if (served_ids_.full() || std::ranges::count(served_ids_, hello.certificate.id) > 0)
+    served_ids_.clear();
+  if (served_ids_.empty()) {
+    ephemeral_private_key_ = entropy.generate_array<PrivateKey>();
+    ephemeral_key_ = crypto.derive_public_key(ephemeral_private_key_);
+  }
+  served_ids_.push_back(hello.certificate.id);
   Segment reply;
-  Writer(reply).write_u8(to_underlying(SegmentType::kHelloReply)).write_bytes(ephemeral_key);
+  Writer(reply).write_u8(to_underlying(SegmentType::kHelloReply)).write_bytes(ephemeral_key_);
 
-  SymmetricState state(crypto, identity.root_key, encode_session_hello(hello), ephemeral_key);  // e
-  if (!state.mix_shared_secret(ephemeral_private_key, hello.ephemeral_key) ||           // ee
-      !state.mix_shared_secret(ephemeral_private_key, hello.certificate.public_key)) {  // se
+  const Segment hello_bytes = encode_session_hello(hello);
+  SymmetricState state(crypto, identity.root_key, hello_bytes, ephemeral_key_);          // e
+  if (!state.mix_shared_secret(ephemeral_private_key_, hello.ephemeral_key) ||           // ee
+      !state.mix_shared_secret(ephemeral_private_key_, hello.certificate.public_key)) {  // se
     return std::nullopt;
   }
   ByteBuffer<kPumpCredentialBytes> credentials;

@@ -34,8 +34,6 @@ struct SessionOffer {
   /// The first bytes of the pump's state digest.
   Bytes<4> state_prefix{};
   DiskGeneration disk_generation{};
-  /// The pump has restarted, and shows the valve as unknown until the next contact.
-  bool needs_contact = false;
 };
 
 /// Random in each copy of a hello. The reply echoes that of the copy that it was made for, so a
@@ -93,10 +91,23 @@ struct SessionResponse {
   Segment reply;
 };
 
-/// The pump's side. Returns nullopt unless the hello has a controller's valid certificate.
-[[nodiscard]] std::optional<SessionResponse> respond_to_hello(Crypto& crypto, Entropy& entropy,
-                                                              const Identity& identity,
-                                                              const SessionHello& hello,
-                                                              const SessionOffer& offer);
+/// The pump's side of all its handshakes.
+///
+/// One ephemeral key serves several controllers, which saves one of five public-key operations. It
+/// serves each only once, so no two handshakes have the same keys, even for a replayed hello.
+class SessionResponder {
+ public:
+  /// Returns nullopt unless the hello has a controller's valid certificate.
+  [[nodiscard]] std::optional<SessionResponse> respond_to_hello(Crypto& crypto, Entropy& entropy,
+                                                                const Identity& identity,
+                                                                const SessionHello& hello,
+                                                                const SessionOffer& offer);
+
+ private:
+  PrivateKey ephemeral_private_key_;
+  PublicKey ephemeral_key_{};
+  /// The controllers that have had `ephemeral_key_`.
+  StaticVector<NodeId, 64> served_ids_;
+};
 
 }  // namespace fieldmesh
