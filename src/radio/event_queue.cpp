@@ -5,14 +5,15 @@
 namespace fieldmesh::radio {
 namespace {
 
-constexpr std::uint64_t get_bit(std::size_t index) { return std::uint64_t{1} << index; }
-
 constexpr unsigned kNodeBitCount = 29;
 
 }  // namespace
 
 void EventQueue::push_event(Event event) {
-  if (event.time - last_time_ >= Duration{kSlotCount}) return distant_events_.push(event);
+  if (event.time - last_time_ >= Duration{kSlotCount}) {
+    next_distant_time_ = std::min(next_distant_time_, event.time);
+    return distant_events_.push(event);
+  }
 
   const std::size_t slot = get_slot(event.time);
   const std::uint32_t key =
@@ -26,18 +27,20 @@ void EventQueue::push_event(Event event) {
   next_wheel_time_ = std::min(next_wheel_time_, event.time);
 }
 
+void EventQueue::turn_wheel(MediumTime time) {
+  last_time_ = time;
+  while (next_distant_time_ - time < Duration{kSlotCount}) {
+    push_event(distant_events_.top());
+    distant_events_.pop();
+    next_distant_time_ = distant_events_.empty() ? kMaxTime : distant_events_.top().time;
+  }
+}
+
 Event EventQueue::pop_event() {
+  turn_wheel(get_next_time());
   const std::size_t slot = get_slot(next_wheel_time_);
   const std::uint32_t entry = first_entries_[slot];
-  Event event = get_wheel_event(entries_[entry]);
-  if (!distant_events_.empty() && distant_events_.top() < event) {
-    event = distant_events_.top();
-    distant_events_.pop();
-    last_time_ = event.time;
-    return event;
-  }
-
-  last_time_ = event.time;
+  const Event event = get_wheel_event(entries_[entry]);
   first_entries_[slot] = entries_[entry].next;
   entries_[entry].next = std::exchange(first_free_entry_, entry);
   if (first_entries_[slot] == kNoEntry) {
@@ -81,8 +84,7 @@ Event EventQueue::get_wheel_event(const Entry& entry) const {
 
 /// Searches circularly from `first_slot`. At least one slot is occupied.
 std::size_t EventQueue::find_occupied_slot(std::size_t first_slot) const {
-  const std::uint64_t later_slots =
-      occupied_slots_[first_slot / kWordBits] >> first_slot % kWordBits;
+  const Word later_slots = occupied_slots_[first_slot / kWordBits] >> first_slot % kWordBits;
   if (later_slots != 0) return first_slot + std::countr_zero(later_slots);
   const auto next_word = static_cast<int>(first_slot / kWordBits + 1);
   const std::size_t word =

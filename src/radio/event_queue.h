@@ -39,21 +39,21 @@ struct EventHint {
 };
 
 /// A timing wheel with one slot per microsecond, and a heap for the few events beyond its span.
+/// Those move to the wheel as it turns, so that predict_events() sees them.
 class EventQueue {
  public:
   /// event.time is not before the time of the last popped event.
   void push_event(Event event);
   /// Returns kMaxTime if the queue is empty.
-  MediumTime get_next_time() const {
-    return distant_events_.empty() ? next_wheel_time_
-                                   : std::min(next_wheel_time_, distant_events_.top().time);
-  }
+  MediumTime get_next_time() const { return std::min(next_wheel_time_, next_distant_time_); }
   Event pop_event();
   /// For prefetching: the earliest events in the wheel, padded with events of node 0.
   std::array<EventHint, 3> predict_events() const;
 
  private:
-  static constexpr std::size_t kWordBits = 64;
+  /// A larger wheel would leave the cache during one turn.
+  using Word = std::uint32_t;
+  static constexpr std::size_t kWordBits = 32;
   static constexpr std::size_t kSlotCount = kWordBits * kWordBits;
 
   static constexpr std::uint32_t kNoEntry = 0;
@@ -67,19 +67,22 @@ class EventQueue {
   };
 
   static std::size_t get_slot(MediumTime time) { return time.count() % kSlotCount; }
+  static Word get_bit(std::size_t index) { return Word{1} << index; }
+  void turn_wheel(MediumTime time);
   std::uint32_t allocate_entry();
   Event get_wheel_event(const Entry& entry) const;
   std::size_t find_occupied_slot(std::size_t first_slot) const;
 
   MediumTime last_time_{};
   MediumTime next_wheel_time_ = kMaxTime;
+  MediumTime next_distant_time_ = kMaxTime;
   std::priority_queue<Event, std::vector<Event>, std::greater<>> distant_events_;
-  std::uint64_t occupied_words_ = 0;
-  std::array<std::uint64_t, kWordBits> occupied_slots_{};
-  std::array<std::uint32_t, kSlotCount> first_entries_{};
+  Word occupied_words_ = 0;
+  std::array<Word, kWordBits> occupied_slots_{};
   /// The most recently freed entry is reused first, so the wheel stays in the cache.
   std::uint32_t first_free_entry_ = kNoEntry;
   std::vector<Entry> entries_{Entry{}};
+  std::array<std::uint32_t, kSlotCount> first_entries_{};
 };
 
 }  // namespace fieldmesh::radio

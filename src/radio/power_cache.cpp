@@ -1,5 +1,6 @@
 #include "radio/power_cache.h"
 
+#include <bit>
 #include <cmath>
 #include <numbers>
 
@@ -9,6 +10,9 @@ namespace fieldmesh::radio {
 namespace {
 
 constexpr float kDbPerNaturalLog = 10 / std::numbers::ln10_v<float>;
+/// One entry for each receiver, within these bounds. More would miss the cache.
+constexpr std::size_t kMinEntryCount = 512;
+constexpr std::size_t kMaxEntryCount = 8192;
 
 }  // namespace
 
@@ -17,7 +21,10 @@ float to_power(float snr_db) { return std::exp(snr_db / kDbPerNaturalLog); }
 float to_snr_db(float power) { return kDbPerNaturalLog * std::log(power); }
 
 PowerCache::PowerCache(const LinkTable& table)
-    : table_(table), filters_(table.get_node_count()), entries_(kEntryCount) {
+    : table_(table),
+      filters_(table.get_node_count()),
+      entries_(
+          std::bit_ceil(std::clamp(table.get_receiver_count(), kMinEntryCount, kMaxEntryCount))) {
   run_in_parallel(table.get_receiver_count(),
                   [this](NodeIndex receiver) { rebuild_filter(receiver); });
 }
@@ -39,7 +46,7 @@ void PowerCache::rebuild_filter(NodeIndex receiver) {
 
 float PowerCache::find_or_compute(NodeIndex sender, NodeIndex receiver) {
   constexpr NodeIndex kHashMultiplier = 0x9E3779B9;
-  Entry& entry = entries_[(sender * kHashMultiplier + receiver) % kEntryCount];
+  Entry& entry = entries_[(sender * kHashMultiplier + receiver) & (entries_.size() - 1)];
   if (entry.sender != sender || entry.receiver != receiver) {
     entry = {sender, receiver, compute_power(sender, receiver)};
   }

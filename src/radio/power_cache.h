@@ -44,8 +44,6 @@ class PowerCache {
   }
 
  private:
-  static constexpr std::size_t kEntryCount = 8192;
-
   /// A recent result. A train of calls or announcements disturbs the same radios a hundred times.
   struct Entry {
     NodeIndex sender = UINT32_MAX;
@@ -59,7 +57,7 @@ class PowerCache {
 
   const LinkTable& table_;
   std::vector<SenderFilter> filters_;  // By receiver.
-  std::vector<Entry> entries_;         // Direct-mapped.
+  std::vector<Entry> entries_;         // Direct-mapped; the size is a power of 2.
 };
 
 }  // namespace fieldmesh::radio
