@@ -58,6 +58,7 @@ An independent review found a fourth: a separate signed commissioning file that 
 nothing, because whoever can edit the pump's files can also run `confirm-restore`. The objection to a time in the list was that a repeated command should write the same file, and a date keeps that within a day.
 The row that remains needs the list, the theft, the revocation and the loss of the disk within one week.
 
-A close that is sent while the pump waits stores a record of that controller, so the next start did not count as empty, and the thief alone was a majority. `station.unconfirmed` now also says that the pump has only waited.
+A close that is sent while the pump waits stores a record of that controller, so the next start did not count as empty, and the thief alone was a majority. `station.unconfirmed` now also says whether the pump has served a controller,
+and whether one has shown the loss of the disk. Its first version was written only at the start, and an independent test found the pump that begins to wait later.
 
 **Cost.** A new pump with a list of more than a week, or one of 0.3.0, serves only from its eighth controller, a majority or another pump on, unless it gets a new list.

@@ -3,8 +3,8 @@
 namespace fieldmesh::daemon {
 namespace {
 
-/// The content of the unconfirmed marker of an empty pump that has not served a controller.
-constexpr std::string_view kWaitingMarker = "waiting\n";
+/// The content of the unconfirmed marker, by EmptyStart.
+constexpr std::array<std::string_view, 3> kMarkerTexts{"", "unserved\n", "lost disk\n"};
 
 }  // namespace
 
@@ -23,10 +23,11 @@ RestoreHandler::RestoreHandler(DataDirectory& directory, station::SqlitePumpStor
   has_detected_restore_ = is_replacement_pending_ || directory_.is_restored();
   if (is_replacement_pending_) store_.get_disk_loss_log().report_replacement();
   store_.start_cursor_range();
-  node_.get_quarantine().start_quarantine(
-      directory_.is_restored(), std::move(records),
-      /*was_empty=*/read_file(get_unconfirmed_marker_path()).value_or("") == kWaitingMarker);
   load_unconfirmed_marker();
+  node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records),
+                                          unconfirmed_marker_.value_or(EmptyStart::kNone));
+  update_unconfirmed_marker();
+  if (unconfirmed_marker_) node_.get_quarantine().distrust_stored_controllers();
   if (!is_replacement_pending_) return;
   node_.handle_restore();
   commands_.close_valves_in_doubt();
@@ -60,22 +61,31 @@ std::filesystem::path RestoreHandler::get_unconfirmed_marker_path() const {
 }
 
 void RestoreHandler::load_unconfirmed_marker() {
-  Quarantine& quarantine = node_.get_quarantine();
-  // A disk that refuses the marker also stores no controller.
-  if (quarantine.has_started_empty()) {
+  const Result<std::string> text = read_file(get_unconfirmed_marker_path());
+  if (!text) return;
+  const auto* const match = std::ranges::find(kMarkerTexts, *text);
+  unconfirmed_marker_ = match == kMarkerTexts.end()
+                            ? EmptyStart::kUnserved
+                            : static_cast<EmptyStart>(match - kMarkerTexts.begin());
+}
+
+void RestoreHandler::update_unconfirmed_marker() {
+  const Quarantine& quarantine = node_.get_quarantine();
+  const EmptyStart empty_start = quarantine.get_empty_start();
+  if (quarantine.is_confirmed()) {
+    std::error_code ignored_error;
+    if (std::exchange(unconfirmed_marker_, std::nullopt))
+      std::filesystem::remove(get_unconfirmed_marker_path(), ignored_error);
+  } else if (empty_start != unconfirmed_marker_.value_or(EmptyStart::kNone)) {
+    unconfirmed_marker_ = empty_start;
+    // A disk that refuses the marker also stores no controller.
     std::ignore = write_file_atomically(get_unconfirmed_marker_path(),
-                                        quarantine.is_active() ? kWaitingMarker : "");
+                                        kMarkerTexts.at(to_underlying(empty_start)));
   }
-  std::error_code ignored_error;
-  has_unconfirmed_marker_ = std::filesystem::exists(get_unconfirmed_marker_path(), ignored_error);
-  if (has_unconfirmed_marker_) quarantine.distrust_stored_controllers();
 }
 
 void RestoreHandler::run_timers() {
-  if (node_.get_quarantine().is_confirmed() && std::exchange(has_unconfirmed_marker_, false)) {
-    std::error_code ignored_error;
-    std::filesystem::remove(get_unconfirmed_marker_path(), ignored_error);
-  }
+  update_unconfirmed_marker();
   if (is_replacement_pending_ && is_replacement_committed()) {
     // After a failure, the next start handles the restore again.
     if (directory_.is_new_copy()) std::ignore = directory_.mark_restore_handled();

@@ -32,6 +32,7 @@ class RestoreHandler {
   /// It exists from a start with an empty store until the first confirmation of the state.
   std::filesystem::path get_unconfirmed_marker_path() const;
   void load_unconfirmed_marker();
+  void update_unconfirmed_marker();
 
   DataDirectory& directory_;
   station::SqlitePumpStore& store_;
@@ -41,7 +42,8 @@ class RestoreHandler {
   /// The database is replaced, and what follows from that is not committed yet.
   bool is_replacement_pending_ = false;
   bool has_detected_restore_ = false;
-  bool has_unconfirmed_marker_ = false;
+  /// The content of the marker, if it exists.
+  std::optional<EmptyStart> unconfirmed_marker_;
 };
 
 }  // namespace fieldmesh::daemon

@@ -21,14 +21,16 @@ constexpr std::size_t kMaxHeldSegmentCount = 1024;
 
 }  // namespace
 
-void Quarantine::start_quarantine(bool is_restored, FarmRecords records, bool was_empty) {
+void Quarantine::start_quarantine(bool is_restored, FarmRecords records, EmptyStart empty_start) {
   records_ = std::move(records);
   is_restored_ = is_restored;
-  has_started_empty_ =
-      !is_restored && (was_empty || list_controllers_(/*includes_moved=*/true).empty());
+  has_started_empty_ = !is_restored && (empty_start != EmptyStart::kNone ||
+                                        list_controllers_(/*includes_moved=*/true).empty());
+  empty_start_ =
+      has_started_empty_ ? std::max(empty_start, EmptyStart::kUnserved) : EmptyStart::kNone;
   started_at_ = poll_at_ = context_.clock.get_time();
   is_confirmed_ = false;
-  has_lost_disk_ = false;
+  has_lost_disk_ = empty_start_ == EmptyStart::kLostDisk;
   excluded_id_ = kNoNode;
   digest_.reset();
   refresh_state();
@@ -75,6 +77,7 @@ void Quarantine::handle_lost_disk(NodeId id) {
   // Without a site list, `id` may be the farm's only controller.
   if (electorate_.empty() && excluded_id_ == kNoNode) return;
   is_active_ = has_lost_disk_ = true;
+  empty_start_ = EmptyStart::kLostDisk;
   poll_at_ = {};
   publish_confirmation();
 }
@@ -84,6 +87,7 @@ void Quarantine::add_witness(NodeId id) {
   refresh_state();
   witness_ids_.insert(id);
   evaluate_witnesses();
+  if (!is_active_) empty_start_ = EmptyStart::kNone;
 }
 
 bool Quarantine::try_reserve_challenge(NodeId id) {

@@ -39,6 +39,15 @@ struct QuarantineStatus {
   std::size_t required_witness_count = 0;
 };
 
+/// What the earlier boots of a pump have seen since its store was empty, if none of them has served
+/// a controller. That store can still have the record of a controller that was sent a close.
+enum class EmptyStart : std::uint8_t {
+  kNone,
+  kUnserved,
+  /// A controller has claimed a session from before the empty start.
+  kLostDisk,
+};
+
 class Quarantine {
  public:
   /// This many controllers confirm the state, however many the pump has.
@@ -65,13 +74,13 @@ class Quarantine {
   /// Lets the other pumps of `summaries` be witnesses.
   void set_summary_exchange(SummaryExchange& summaries) { summaries_ = &summaries; }
   /// Discards all witnesses. `is_restored` is true if the store is known to be a copy.
-  /// `was_empty` is true if every earlier boot has waited since the store was empty. A controller
-  /// in that store has only been sent a close.
-  void start_quarantine(bool is_restored, FarmRecords records = {}, bool was_empty = false);
+  /// `empty_start` is the previous boot's get_empty_start().
+  void start_quarantine(bool is_restored, FarmRecords records = {},
+                        EmptyStart empty_start = EmptyStart::kNone);
   /// An earlier boot has started empty, and none has confirmed its state since. So the controllers
   /// in the store may all be thieves: their majority ends the wait, but confirms nothing.
   void distrust_stored_controllers() { distrusts_store_ = true; }
-  bool has_started_empty() const { return has_started_empty_; }
+  EmptyStart get_empty_start() const { return empty_start_; }
   /// Confirms the state, also on the operator's word.
   void end_quarantine();
 
@@ -127,6 +136,7 @@ class Quarantine {
   /// new.
   bool has_lost_disk_ = false;
   bool distrusts_store_ = false;
+  EmptyStart empty_start_ = EmptyStart::kNone;
   /// A borrowed controller that has shown the loss of the disk. Its own pump can confirm instead.
   NodeId excluded_id_{};
   Instant started_at_{};

@@ -154,8 +154,18 @@ def test_empty_pump_with_an_old_site_list_refuses_a_thief_with_an_empty_disk(
     expect_only_honest_readings(local_mesh, run_on_node, pump, (RELAY, LEAF))
 
 
-def test_empty_pump_still_refuses_a_thief_after_a_close_and_a_restart(local_mesh, run_on_node):
-    site_list = write_dated_site_list(local_mesh, age_days=3650)
+@pytest.mark.parametrize("has_had_session", [False, True])
+def test_empty_pump_still_refuses_a_thief_after_a_close_and_a_restart(
+    local_mesh, run_on_node, has_had_session
+):
+    """The pump waits from its start for an old list, and otherwise once it hears the thief."""
+    site_list = write_dated_site_list(local_mesh, age_days=0 if has_had_session else 3650)
+    if has_had_session:
+        local_mesh.start_nodes(PUMP, THIEF)
+        run_on_node(THIEF, "send", "before the theft", "--wait")
+        for node_id in (PUMP, THIEF):
+            local_mesh.stop_node(node_id)
+        shutil.rmtree(local_mesh.get_data_directory(PUMP))
     give_order_to_relay(local_mesh, run_on_node)
     start_pump(local_mesh, sites=site_list)
     local_mesh.start_nodes(THIEF)

@@ -292,6 +292,17 @@ TEST_F(FailoverTest, ProgramWaitsForTheReportOfAStandbysCloseInAnEarlierBoot) {
   EXPECT_EQ(controller.valve_open_count, 0U);
 }
 
+TEST_F(FailoverTest, ProgramDoesNotOpenAfterALostDiskThatMayHoldAStandbysClose) {
+  send_readings(1);
+  const WallTime start = environment.get_wall_time();
+  close_at_standby();
+  replace_disk(controller);
+  run_for(1min);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
+  EXPECT_EQ(controller.valve_open_count, 0U);
+  EXPECT_EQ(run_program_open(environment.get_wall_time()), ValveOutcome::kApplied);
+}
+
 TEST_F(FailoverTest, ProgramOpensAfterARestartThatFollowsAStandbysCloseBeforeItsRun) {
   close_at_standby();
   run_for(1min);
