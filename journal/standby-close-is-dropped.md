@@ -42,3 +42,12 @@ A program saw such a close only as the end of one of its own openings. It missed
 | Each open names the run's start, and is bound to a version only if no other pump has moved the valve since | Chosen. The status's barrier answers for this boot, and the reports for earlier ones; compare-and-set covers the time after the status. Only an open after a restart within the run waits for reports. |
 
 A controller that loses its disk, or the write, between the close and its report leaves no evidence of that close.
+
+## Two lost disks that first counted as limits
+
+An independent test found a fix for both.
+
+| Case | Fix |
+| --- | --- |
+| The standby loses its disk, with the close, after the controller has left it without a last exchange | The controller keeps that standby's disk generation, and repeats the exchange until it completes. Another generation closes the valve. It cannot tell when the standby stopped accepting closes, so that also ends a later opening. |
+| The controller loses its disk, with the report of a standby's close, during a program's run | The owner takes a first page without an earlier session as another pump's command, so that run skips the valve. A disk that is rolled back to a time within the failover still looks like a restart. |

@@ -399,6 +399,25 @@ TEST_F(FailoverTest, ValveClosesWhenItsStandbyLosesADiskThatMayHoldAClose) {
   EXPECT_FALSE(controller.is_valve_open);
 }
 
+TEST_F(FailoverTest, ValveClosesWhenAStandbyThatItHasLeftUnnoticedLosesItsDisk) {
+  strand_close();
+  replace_disk(standby);
+  path.silent_ids = {};
+  run_for(10min);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(FailoverTest, ValveStaysOpenWhenAStandbyLosesItsDiskAfterTheReturn) {
+  open_valve();
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  path.unreachable_ids = {};
+  run_for(2min);
+  replace_disk(standby);
+  run_for(10min);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
 TEST_F(FailoverTest, StandbyDoesNotShowClosedAfterTheOwnerHasOpenedTheValve) {
   path.unreachable_ids = {kPumpId};
   send_readings(3);

@@ -66,6 +66,8 @@ void SecondarySession::handle_reply(ByteView segment) {
         time && outbox_.get_clock_origin() == PumpTime{}) {
       outbox_.set_clock_origin(*time);
     }
+  }
+  if (is_on_standby() || is_preparing_ || standby_disk_generation_) {
     // The standby's lost disk may have held an undelivered close.
     const auto generation = std::exchange(standby_disk_generation_, offer->disk_generation);
     if (generation && generation != offer->disk_generation) valve_.abandon_opening();
@@ -290,6 +292,8 @@ void SecondarySession::start_exchange(NodeId pump_id) {
   const BootTag tag = context_.network.get_boot_tag(pump_id);
   if (Exchange& exchange = get_or_create_exchange(pump_id); exchange.tag != tag)
     exchange = {pump_id, tag};
+  const auto* left = std::ranges::find(left_standbys_, pump_id, &LeftStandby::pump_id);
+  if (left != left_standbys_.end()) standby_disk_generation_ = left->disk_generation;
   context_.pump_id = pump_id;
   session_.schedule_hello();
   restart_timeout(session_.get_hello_deadline());
@@ -313,6 +317,12 @@ void SecondarySession::record_result(bool is_complete) {
   }
   if (context_.pump_id == requester_id_) requester_id_ = kNoNode;
   if (context_.pump_id == closer_id_) closer_id_ = kNoNode;
+  for (LeftStandby* left = left_standbys_.begin(); left != left_standbys_.end();) {
+    const bool is_obsolete = left->pump_id == context_.pump_id || !is_listed_standby(left->pump_id);
+    left = is_obsolete ? left_standbys_.erase(left) : left + 1;
+  }
+  if (!is_complete && standby_disk_generation_ && is_listed_standby(context_.pump_id))
+    left_standbys_.push_back({context_.pump_id, *standby_disk_generation_});
 }
 
 void SecondarySession::end_exchange(bool is_complete) {

@@ -58,6 +58,12 @@ class SecondarySession final : private ControlSource {
     Instant retry_at{};
   };
 
+  /// A standby that has not completed an exchange since a failover, and so may hold a close.
+  struct LeftStandby {
+    NodeId pump_id{};
+    DiskGeneration disk_generation{};
+  };
+
   UpControl take_page_control() override;
   bool is_on_standby() const { return outbox_.get_standby_id() != kNoNode; }
   bool is_active() const { return context_.pump_id != kNoNode; }
@@ -65,9 +71,11 @@ class SecondarySession final : private ControlSource {
   bool is_listed_standby(NodeId pump_id) const {
     return std::ranges::count(standbys_, pump_id) > 0;
   }
-  /// Calls `visitor` with each holder, and with the pump that has asked for an inventory.
+  /// Calls `visitor` with each holder, each LeftStandby and the pump that has asked for an
+  /// inventory.
   void visit_pumps(auto visitor) const {
     outbox_.get_ledger().visit_holders(visitor);
+    for (const LeftStandby& left : left_standbys_) visitor(left.pump_id);
     if (requester_id_ != kNoNode) visitor(requester_id_);
   }
   /// Takes an unauthenticated request for an exchange, which `has_close` prolongs.
@@ -118,6 +126,7 @@ class SecondarySession final : private ControlSource {
   std::optional<std::uint64_t> refused_serial_;
   /// That of the current standby's last session.
   std::optional<DiskGeneration> standby_disk_generation_;
+  StaticVector<LeftStandby, kMaxStandbyCount> left_standbys_;
   std::uint32_t answer_count_ = 0;
   NodeId requester_id_ = kNoNode;
   /// A pump that holds a close. Its exchange lasts until the timeout.
