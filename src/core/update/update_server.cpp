@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint8_t kMaxAnswerAttemptCount = 3;
 /// A client keeps its turn for this many request intervals.
 constexpr int kClientTimeoutIntervals = 4;
+/// An urgent client usually lacks another source only until its other neighbours have started.
+constexpr int kUrgentTurnIntervals = 24;
 
 constexpr Duration kMaxOfferInterval = 1min;
 
@@ -69,7 +71,9 @@ void UpdateServer::transmit_offer(Instant now) {
 bool UpdateServer::admit_client(const Answer& answer) {
   const Instant now = environment_.get_time();
   const NodeId id = peers_.get_id(answer.peer);
+  const Duration interval = peers_.get_request_interval(answer.peer);
   Client* client = std::ranges::find(clients_, id, &Client::id);
+  if (client != clients_.end() && client->turn_ends_at <= now) client->expires_at = {};
   if (client == clients_.end() || client->expires_at <= now) {
     const auto active_count = static_cast<std::size_t>(std::ranges::count_if(
         clients_, [now](const Client& other) { return other.expires_at > now; }));
@@ -77,8 +81,11 @@ bool UpdateServer::admit_client(const Answer& answer) {
       return false;
     if (client == clients_.end())
       client = std::ranges::min_element(clients_, {}, &Client::expires_at);
+    client->id = id;
+    client->turn_ends_at =
+        active_count < kMaxUpdateClientCount ? kNever : now + kUrgentTurnIntervals * interval;
   }
-  *client = {id, now + kClientTimeoutIntervals * peers_.get_request_interval(answer.peer)};
+  client->expires_at = now + kClientTimeoutIntervals * interval;
   return true;
 }
 

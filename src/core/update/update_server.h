@@ -34,6 +34,8 @@ class UpdateServer {
   struct Client {
     NodeId id{};
     Instant expires_at{};
+    /// For a client beyond kMaxUpdateClientCount: when it must look for another source again.
+    Instant turn_ends_at{};
   };
 
   void transmit_answer(Answer answer);
