@@ -18,3 +18,16 @@ never return. The digest takes no bytes while there are no settings, so a farm w
 
 One segment holds the whole map, which limits it to 6 names of 20 bytes and makes each write atomic. A tombstone competes for those entries. Without
 the floor, evicting one would let an old disk bring the value back.
+
+## What an independent test found
+
+Each case needed a pump that had not fetched the controller's copy, as after a lost disk.
+
+| Symptom | Change |
+| --- | --- |
+| With a slow clock, the change lost to the older value, and `--wait` succeeded. | A name that was changed in this boot wins the merge. `--wait` compares the values. |
+| Three new names evicted the oldest of the controller's four. | The controller keeps its values, and the state is `refused`. |
+| Unsetting seven unrelated names raised the floor above every value. | The floor rises only with a current report. |
+
+The tester proposed a stored list of undelivered changes that always wins. A restored backup would then repeat a change over a later one, so that
+list is in RAM.

@@ -39,6 +39,8 @@ Result<std::optional<std::string>> join_setting_changes(const ConfigOptions& opt
   if (options.changes.empty()) return std::nullopt;
   std::vector<std::string> changes;
   for (const std::string& change : options.changes) {
+    if (change.find(',') != std::string::npos)
+      return make_input_error("{:?} has a comma; give each setting as its own argument", change);
     if (change.ends_with('='))
       return make_input_error("{:?} has no value; see `fieldmesh config unset`", change);
     changes.push_back(convert_setting_change(change, options.is_unset));
@@ -88,12 +90,24 @@ Result<Json> select_controllers(const ConfigOptions& options, NodeConnection& co
       .map_error(NodeConnection::convert_error);
 }
 
-Result<> check_change_result(const ConfigOptions& options, const Json& result) {
+/// True if `entry` of a result reports every one of `changes`.
+bool has_applied_changes(const Json& entry, const SettingChanges& changes) {
+  return entry.at("state") == "applied" && std::ranges::all_of(changes, [&](const auto& change) {
+           const auto& [name, value] = change;
+           return entry.at("reported").value(name, Json()) == (value ? Json(*value) : Json());
+         });
+}
+
+Result<> check_change_result(const ConfigOptions& options, const SettingChanges& changes,
+                             const Json& result) {
   const Json& counts = result.at("counts");
   if (const auto count = counts.value("moved", 0U) + counts.value("revoked", 0U); count > 0)
     return make_failure("{} controller(s) are moved or revoked, and were not changed", count);
-  if (options.should_wait && counts.value("applied", 0U) < result.at("controllers").size())
+  if (options.should_wait && counts.contains("pending"))
     return make_failure("the pump still delivers the change; see `fieldmesh config show`");
+  const auto has_applied = [&](const Json& entry) { return has_applied_changes(entry, changes); };
+  if (options.should_wait && !std::ranges::all_of(result.at("controllers"), has_applied))
+    return make_failure("a controller has refused the change, or has a later one; see the list");
   if (!result.value("remaining_pumps", Json()).empty())
     return make_failure("other pumps have further controllers; repeat the command on each");
   if (!result.value("has_site_list", true))
@@ -128,7 +142,8 @@ Result<> run_config_command(const ConfigOptions& options, Output& output) {
   }
   if (!result) return tl::unexpected(result.error());
   output.print_result(*result, describe_settings(*result));
-  return changes ? check_change_result(options, *result) : Result<>{};
+  return changes ? check_change_result(options, parse_setting_changes(*changes).value(), *result)
+                 : Result<>{};
 }
 
 ConfigOptions& add_config_options(CLI::App& command) {

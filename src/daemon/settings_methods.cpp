@@ -29,7 +29,7 @@ std::optional<std::string_view> find_refusal(PumpNode& node, NodeId controller) 
 }
 
 Json encode_settings_statuses(PumpNode& node, const std::vector<NodeId>& ids) {
-  constexpr std::array<std::string_view, 3> kStateNames{"applied", "pending", "unknown"};
+  constexpr std::array<std::string_view, 4> kStateNames{"applied", "pending", "unknown", "refused"};
   Json controllers = Json::array();
   for (const NodeId id : ids) {
     const SettingsStatus status = node.get_settings_sender().get_status(id);
@@ -63,10 +63,11 @@ Json change_settings(PumpNode& node, const station::SqlitePumpStore& store, Requ
   const std::size_t uncertain_count = store.get_uncertain_batch_count();
   const auto result = node.get_settings_sender().change_settings(own_ids, *changes);
   if (result) return encode_settings_statuses(node, ids);
-  if (result.error() == SettingsError::kTooManyValues) {
-    throw RequestFailure(
-        kLimitExceeded,
-        fmt::format("a controller has at most {} settings; unset one first", kMaxSettingCount));
+  if (const NodeId id = result.error().full_controller; id != kNoNode) {
+    throw RequestFailure(kLimitExceeded,
+                         fmt::format("controller {} can have at most {} settings; an unset name "
+                                     "counts until the pump has heard it",
+                                     id, kMaxSettingCount));
   }
   throw RequestFailure(store.get_uncertain_batch_count() == uncertain_count
                            ? SendError::kStorageFailure

@@ -54,6 +54,8 @@ struct SettingsRow {
   std::vector<std::uint8_t> desired;
   std::optional<std::vector<std::uint8_t>> reported;
   WallTime reported_at{};
+  /// See MergedSettings. The next change clears it.
+  bool has_dropped_values = false;
 };
 
 /// The writes of one transaction.

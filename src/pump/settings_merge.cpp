@@ -1,6 +1,5 @@
 #include "pump/settings_merge.h"
 
-#include <tuple>
 #include <utility>
 
 namespace fieldmesh {
@@ -17,6 +16,12 @@ EntryMap index_entries(const Settings& settings) {
   return entries;
 }
 
+std::size_t count_values(const EntryMap& entries) {
+  return std::ranges::count_if(entries,
+                               [](const auto& entry) { return entry.second.value.has_value(); });
+}
+
+/// `entries` has at most kMaxSettingCount values.
 Settings build_settings(EntryMap entries, PumpTime floor) {
   while (entries.size() > kMaxSettingCount) {
     const auto evicted = std::ranges::min_element(entries, {}, [](const auto& entry) {
@@ -49,28 +54,38 @@ std::optional<Settings> apply_setting_changes(const Settings& settings,
     entry = {.revision = std::max(now, get_successor(highest)), .value = value};
     entry.name.assign(name);
   }
-  const auto value_count = std::ranges::count_if(
-      entries, [](const auto& entry) { return entry.second.value.has_value(); });
-  if (std::cmp_greater(value_count, kMaxSettingCount)) return std::nullopt;
+  if (count_values(entries) > kMaxSettingCount) return std::nullopt;
   return build_settings(std::move(entries), floor);
 }
 
-Settings merge_settings(const Settings& left, const Settings& right) {
-  EntryMap merged;
-  const auto add_entries = [&merged](const Settings& settings, const Settings& other) {
-    const EntryMap other_entries = index_entries(other);
-    for (const Setting& entry : settings.entries) {
-      const auto rival = other_entries.find(entry.get_name());
-      const bool wins = rival == other_entries.end()
-                            ? entry.revision > other.floor
-                            : std::tie(entry.revision, entry.value) >=
-                                  std::tie(rival->second.revision, rival->second.value);
-      if (wins) merged.emplace(entry.get_name(), entry);
+MergedSettings merge_settings(const Settings& desired, const Settings& reported,
+                              const std::set<std::string>& preferred_names) {
+  const EntryMap own_entries = index_entries(desired);
+  const EntryMap reported_entries = index_entries(reported);
+  EntryMap merged = reported_entries;
+  std::erase_if(merged, [&](const auto& entry) {
+    return !own_entries.contains(entry.first) && entry.second.revision <= desired.floor;
+  });
+  for (auto [name, entry] : own_entries) {
+    const auto rival = reported_entries.find(name);
+    const PumpTime rival_revision =
+        rival == reported_entries.end() ? reported.floor : rival->second.revision;
+    const bool is_equal = rival != reported_entries.end() && rival->second.value == entry.value;
+    if (entry.revision <= rival_revision) {
+      if (is_equal || !preferred_names.contains(std::string(name))) continue;
+      entry.revision = std::min(get_successor(rival_revision), kMaxRevision);
     }
-  };
-  add_entries(left, right);
-  add_entries(right, left);
-  return build_settings(std::move(merged), std::max(left.floor, right.floor));
+    merged[name] = entry;
+  }
+  // The controller keeps the values that it has.
+  const bool has_dropped_values = count_values(merged) > kMaxSettingCount;
+  if (has_dropped_values) {
+    std::erase_if(merged, [&](const auto& entry) {
+      return entry.second.value && !reported.find_value(entry.first);
+    });
+  }
+  return {build_settings(std::move(merged), std::max(desired.floor, reported.floor)),
+          has_dropped_values};
 }
 
 }  // namespace fieldmesh

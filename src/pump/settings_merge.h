@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "core/transport/settings.h"
@@ -12,12 +13,18 @@ namespace fieldmesh {
 using SettingChanges = std::map<std::string, std::optional<std::int32_t>>;
 
 /// Gives each change a revision above all of `settings`. Returns nullopt if more than
-/// kMaxSettingCount values would be set.
+/// kMaxSettingCount values would be set. Beyond that many entries, it evicts the oldest tombstones.
 std::optional<Settings> apply_setting_changes(const Settings& settings,
                                               const SettingChanges& changes, PumpTime now);
 
-/// Takes the higher revision of each name. Beyond kMaxSettingCount, it evicts the oldest
-/// tombstones, and then the oldest values.
-Settings merge_settings(const Settings& left, const Settings& right);
+struct MergedSettings {
+  Settings settings;
+  /// Some values of `desired` did not fit beside those of `reported`.
+  bool has_dropped_values = false;
+};
+
+/// Takes the higher revision of each name, except that `desired` wins for `preferred_names`.
+MergedSettings merge_settings(const Settings& desired, const Settings& reported,
+                              const std::set<std::string>& preferred_names);
 
 }  // namespace fieldmesh

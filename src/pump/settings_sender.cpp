@@ -36,17 +36,22 @@ tl::expected<void, SettingsError> SettingsSender::change_settings(
   for (const NodeId id : controllers) {
     const auto known = controllers_.find(id);
     SettingsRow row = known == controllers_.end() ? SettingsRow{} : known->second.row;
-    const auto desired =
-        apply_setting_changes(parse_copy(row.desired), changes, context_.get_pump_time());
-    if (!desired) return tl::unexpected(SettingsError::kTooManyValues);
+    const Settings previous = parse_copy(row.desired);
+    const auto desired = apply_setting_changes(previous, changes, context_.get_pump_time());
+    // A higher floor would unset the names that this pump does not know.
+    const bool is_current = known != controllers_.end() && known->second.is_report_current;
+    if (!desired || (desired->floor > previous.floor && !is_current))
+      return tl::unexpected(SettingsError{id});
+    row.has_dropped_values = false;
     row.desired = encode_copy(*desired);
     batch.settings.emplace(id, std::move(row));
   }
   batch.has_settings_request = true;
-  if (!store_.commit_batch(batch)) return tl::unexpected(SettingsError::kStorageFailure);
+  if (!store_.commit_batch(batch)) return tl::unexpected(SettingsError{});
   for (auto& [id, row] : batch.settings) {
     Controller& controller = controllers_[id];
     controller.row = std::move(row);
+    for (const auto& [name, value] : changes) controller.changed_names.insert(name);
     controller.request_count = 0;
     controller.next_request_at = controller.contact_at = context_.clock.get_time();
     schedule_request(id, controller);
@@ -60,7 +65,9 @@ SettingsStatus SettingsSender::get_status(NodeId controller) const {
   const SettingsRow& row = entry->second.row;
   SettingsStatus status{.desired = parse_copy(row.desired), .reported_at = row.reported_at};
   if (row.reported) status.reported = parse_copy(*row.reported);
-  if (entry->second.is_applied()) {
+  if (row.has_dropped_values) {
+    status.state = SettingsState::kRefused;
+  } else if (entry->second.is_applied()) {
     status.state = SettingsState::kApplied;
   } else if (!row.desired.empty() && row.reported != row.desired) {
     status.state = SettingsState::kPending;
@@ -86,7 +93,13 @@ void SettingsSender::record_report(NodeId id, Controller& controller, const Sett
   const ByteVector reported = encode_copy(settings);
   // The desired settings already cover a report that the pump has seen.
   const bool is_new = row.reported != reported;
-  if (is_new) row.desired = encode_copy(merge_settings(parse_copy(row.desired), settings));
+  if (is_new) {
+    const MergedSettings merged =
+        merge_settings(parse_copy(row.desired), settings, controller.changed_names);
+    row.desired = encode_copy(merged.settings);
+    row.has_dropped_values |= merged.has_dropped_values;
+  }
+  if (row.desired == reported) controller.changed_names.clear();
   if (is_new || !controller.is_report_current) {
     controller.request_count = 0;
     controller.next_request_at = context_.clock.get_time();
@@ -113,8 +126,10 @@ void SettingsSender::handle_contact(NodeId controller, const SettingsNews& news)
 }
 
 void SettingsSender::record_doubt(NodeId controller) {
-  if (const auto entry = controllers_.find(controller); entry != controllers_.end())
-    entry->second.is_report_current = false;
+  const auto entry = controllers_.find(controller);
+  if (entry == controllers_.end()) return;
+  entry->second.is_report_current = false;
+  entry->second.changed_names.clear();
 }
 
 void SettingsSender::schedule_request(NodeId id, const Controller& controller) {

@@ -16,6 +16,7 @@ enum class SettingsState : std::uint8_t {
   kApplied,  // The controller has reported the desired settings since the pump's start or a move.
   kPending,  // Its last report differs, or it has sent none since a change.
   kUnknown,
+  kRefused,  // The controller had no room for some of the values, which the pump has dropped.
 };
 
 struct SettingsStatus {
@@ -30,7 +31,10 @@ struct SettingsStatus {
 /// payload of a SegmentType::kSettingsReport.
 using SettingsNews = std::variant<std::monostate, SettingsDigest, ByteVector>;
 
-enum class SettingsError : std::uint8_t { kTooManyValues, kStorageFailure };
+struct SettingsError {
+  /// The one that has no room for the change; kNoNode for a storage failure.
+  NodeId full_controller{};
+};
 
 /// Holds the desired settings of a pump's controllers, and sends them until each reports them.
 class SettingsSender {
@@ -62,6 +66,9 @@ class SettingsSender {
     bool is_report_current = false;
     /// The controller has settings that neither copy in `row` has.
     bool has_unknown_digest = false;
+    /// Changed in this boot and since the last move, and not reported yet. No other disk can have
+    /// a later change of these, whatever its clock.
+    std::set<std::string> changed_names;
     Instant contact_at{};
     Instant next_request_at{};
     unsigned request_count = 0;

@@ -214,7 +214,8 @@ CREATE TABLE settings (
   controller     INTEGER PRIMARY KEY,
   desired        BLOB NOT NULL,
   reported       BLOB NOT NULL,
-  reported_at_ms INTEGER
+  reported_at_ms INTEGER,
+  has_dropped_values INTEGER NOT NULL
 ) STRICT;
 
 -- An interruption can also be the late outcome of an unknown open.

@@ -109,9 +109,10 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
                                     reporter);
       }
       for (const auto& [id, row] : batch.settings) {
-        database_.execute_statement("REPLACE INTO settings VALUES (?1, ?2, ?3, iif(?4, ?5, NULL))",
-                                    id, row.desired, row.reported ? *row.reported : ByteView(),
-                                    row.reported.has_value(), row.reported_at);
+        database_.execute_statement(
+            "REPLACE INTO settings VALUES (?1, ?2, ?3, iif(?4, ?5, NULL), ?6)", id, row.desired,
+            row.reported ? *row.reported : ByteView(), row.reported.has_value(), row.reported_at,
+            row.has_dropped_values);
       }
       if (batch.table_version && !has_lost_table_version_) {
         database_.execute_statement("REPLACE INTO assignment_table (rowid, version) VALUES (1, ?)",
@@ -248,12 +249,14 @@ HeardDeviceMap SqlitePumpStore::load_heard_devices() const {
 std::map<NodeId, SettingsRow> SqlitePumpStore::load_settings() const {
   std::map<NodeId, SettingsRow> rows;
   Query query = database_.start_query(
-      "SELECT controller, desired, reported, reported_at_ms, reported_at_ms NOT NULL FROM "
+      "SELECT controller, desired, reported, reported_at_ms, reported_at_ms NOT NULL, "
+      "has_dropped_values FROM "
       "settings");
   while (query.fetch_row()) {
     SettingsRow& row = rows[query.get_integer<NodeId>(0)];
     const ByteView desired = query.get_blob(1);
     row.desired.assign(desired.begin(), desired.end());
+    row.has_dropped_values = query.get_integer<bool>(5);
     if (!query.get_integer<bool>(4)) continue;
     const ByteView reported = query.get_blob(2);
     row.reported.emplace(reported.begin(), reported.end());

@@ -94,6 +94,7 @@ def test_block_is_set_and_shown_on_the_command_line_and_over_http(station, run_o
         (["a=1", "dry="], 2, "config unset"),
         (["a=1", "dry=2147483648"], 2, "expected an integer"),
         (["a=1", "reading_interval_s=0"], 2, "from 1 to 86400"),
+        (["a=1,b=2"], 2, "comma"),
         (["a=1", "a=2"], 2, "twice"),
         ([f"{name}=1" for name in "abcdefg"], 1, "at most 6 settings"),
     ],

@@ -27,11 +27,14 @@ void run_settings_input(ByteView input) {
   };
   const Settings left = read_settings();
   const Settings right = read_settings();
-  const Settings merged = merge_settings(left, right);
+  const Settings merged = merge_settings(left, right, {"b"}).settings;
   check_encoding(merged);
-  check_property(
-      std::ranges::equal(encode_settings(merged), encode_settings(merge_settings(right, left))),
-      "a merge depends on the order");
+  for (const Setting& entry : right.entries) {
+    check_property(entry.revision <= left.floor ||
+                       merged.find_value(entry.get_name()) == entry.value ||
+                       std::ranges::count(left.entries, entry.get_name(), &Setting::get_name) > 0,
+                   "a merge changes a reported value that the pump has not");
+  }
 
   const auto changes = parse_setting_changes(to_string_view(reader.read_remaining()));
   const auto changed =

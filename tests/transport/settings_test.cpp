@@ -89,6 +89,29 @@ TEST_F(SettingsTest, ChangeOnAnEmptyPumpKeepsTheOtherValues) {
   expect_applied(pump, {{"a", 1}, {"b", 2}});
 }
 
+TEST_F(SettingsTest, ChangeOnAnEmptyPumpWithASlowClockWins) {
+  deliver_changes(pump, {{"a", 1}, {"b", 1}});
+  environment.wall_origin -= 1h;
+  pump.restart_node(Disk{});
+  ASSERT_TRUE(change_settings(pump, {{"a", 0}, {"b", std::nullopt}}));
+  run_for(3min);
+  expect_applied(pump, {{"a", 0}});
+}
+
+TEST_F(SettingsTest, EmptyPumpEvictsNoValueOfTheController) {
+  deliver_changes(pump, {{"a", 1}, {"b", 1}, {"c", 1}, {"d", 1}});
+  pump.restart_node(Disk{});
+  ASSERT_TRUE(change_settings(pump, {{"a", 2}, {"x", 1}, {"y", 1}, {"z", 1}}));
+  EXPECT_FALSE(change_settings(pump, {{"t", {}}, {"u", {}}, {"v", {}}}));
+  run_for(3min);
+  EXPECT_EQ(get_values(), (SettingValues{{"a", 2}, {"b", 1}, {"c", 1}, {"d", 1}}));
+  pump.restart_node();
+  run_for(3min);
+  EXPECT_EQ(get_status(pump).state, SettingsState::kRefused);
+  deliver_changes(pump, {{"x", 1}, {"d", {}}, {"t", {}}, {"u", {}}});
+  expect_applied(pump, {{"a", 2}, {"b", 1}, {"c", 1}, {"x", 1}});
+}
+
 TEST_F(SettingsTest, SettingsFollowALoanAndItsReturn) {
   deliver_changes(pump, {{"a", 1}, {"b", 1}});
   move_controller(*pumps[1]);
