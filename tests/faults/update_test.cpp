@@ -99,6 +99,26 @@ TEST_P(UpdateTest, ImageCrossesToAnotherProtocolVersion) {
     EXPECT_EQ(count_stored_chunks(mesh, id), kImageChunkCount) << to_underlying(id);
 }
 
+TEST_P(UpdateTest, LostFrozenReplyIsRequestedAgain) {
+  FaultScenario scenario = create_update_scenario(GetParam(), 4, 1);
+  scenario.duration = 240s;
+  scenario.traffic = {.reading_interval = 0s, .commands_per_s = 0};
+  FaultMesh mesh(scenario);
+  constexpr NodeId kBoundary{3};
+  // Only one advert crosses, and the reply to the first hello is lost.
+  std::optional<ScenarioTime> first_hello_time;
+  mesh.simulation.set_drop_predicate([&](NodeId receiver, const Frame& frame) {
+    const FrameType type = frame.header.type;
+    if ((receiver < kBoundary) == (frame.header.source < kBoundary)) return false;
+    const ScenarioTime now = mesh.simulation.get_time();
+    if (type == FrameType::kUpdateHello && !first_hello_time) first_hello_time = now;
+    return !is_frozen(type) || (type == FrameType::kUpdateAdvert && first_hello_time) ||
+           (type == FrameType::kUpdateReply && now < first_hello_time.value() + 400ms);
+  });
+  mesh.simulation.run_until(240s);
+  EXPECT_EQ(count_stored_chunks(mesh, NodeId{4}), kImageChunkCount);
+}
+
 TEST_P(UpdateTest, NodeOfAnotherVersionFindsTheImageLongAfterwards) {
   constexpr NodeId kStraggler{6};
   FaultScenario scenario = create_update_scenario(GetParam(), 3, 2);

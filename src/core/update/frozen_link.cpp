@@ -10,6 +10,10 @@ static_assert(kFrozenHeaderBytes + kMaxUpdateMessageBytes + kTagBytes <= kMaxFra
 /// In awake times since the node's last frame: no other peer may replace the session, and it ends.
 constexpr int kReservedAwakeTimes = 4;
 constexpr int kSessionAwakeTimes = 64;
+/// The peer answers no other hello for one awake time after its reply.
+constexpr int kHelloRetryAwakeTimes = 3;
+/// The next advert may be an hour away.
+constexpr std::uint8_t kMaxHelloCount = 3;
 
 AeadNonce build_frozen_nonce(NodeId source, std::uint32_t counter) {
   return encode_integer<sizeof(AeadNonce)>(std::uint64_t{to_underlying(source)} << 32U | counter);
@@ -42,6 +46,7 @@ void FrozenLink::request_session(NodeId id) {
     return;
   state_ = State::kAwaitingReply;
   pending_type_ = FrameType::kUpdateHello;
+  hello_count_ = 1;
   peer_id_ = id;
   own_nonce_ = environment_.entropy.generate_array<Nonce>();
   used_at_ = environment_.get_time();
@@ -109,11 +114,21 @@ void FrozenLink::record_progress() {
   reply_budget_ = {};
 }
 
+Instant FrozenLink::get_handshake_deadline() const {
+  if (pending_type_) return used_at_;
+  if (state_ != State::kAwaitingReply || hello_count_ == kMaxHelloCount) return kNever;
+  return std::max(used_at_ + kHelloRetryAwakeTimes * get_awake_time(),
+                  hello_budget_.get_available_time());
+}
+
 void FrozenLink::send_handshake_frame() {
-  const auto type = std::exchange(pending_type_, std::nullopt);
-  if (!type) return;
+  if (!pending_type_) {
+    ++hello_count_;
+    hello_budget_.consume_token(environment_.get_time());
+  }
+  const auto type = std::exchange(pending_type_, std::nullopt).value_or(FrameType::kUpdateHello);
   Burst frames;
-  Writer(frames.push_back(encode_frame_header({*type, environment_.own_id, peer_id_, kNoKeyId})))
+  Writer(frames.push_back(encode_frame_header({type, environment_.own_id, peer_id_, kNoKeyId})))
       .write_bytes(encode_certificate(environment_.identity.certificate))
       .write_bytes(own_nonce_);
   send_frames(frames);

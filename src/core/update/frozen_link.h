@@ -31,7 +31,8 @@ class FrozenLink {
   void send_frames(const Burst& frames);
   void stay_awake();
 
-  bool has_handshake_frame() const { return pending_type_.has_value(); }
+  /// When send_handshake_frame() is due. It repeats a hello that has had no reply.
+  Instant get_handshake_deadline() const;
   void send_handshake_frame();
 
  private:
@@ -55,6 +56,7 @@ class FrozenLink {
   const RevocationLog& revocations_;
   State state_ = State::kIdle;
   bool is_refundable_ = false;
+  std::uint8_t hello_count_ = 0;
   std::optional<FrameType> pending_type_;
   NodeId peer_id_{};
   Nonce own_nonce_{};

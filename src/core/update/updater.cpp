@@ -179,7 +179,7 @@ Instant Updater::run_due_timers(Instant /*now*/) {
 
 void Updater::transmit_next(Instant now) {
   sender_ = Sender::kOther;
-  if (peers_.frozen_link.has_handshake_frame()) {
+  if (peers_.frozen_link.get_handshake_deadline() <= now) {
     peers_.frozen_link.send_handshake_frame();
   } else if (fetcher_.get_transmit_deadline() <= now) {
     sender_ = Sender::kFetcher;
@@ -210,10 +210,8 @@ void Updater::finish_step() {
   const Instant now = environment_.get_time();
   timer_at_ = activate_at_ > now ? activate_at_ : kNever;
   if (fetcher_.needs_erase()) timer_at_ = now + kUpdateErasePause;
-  transmit_at_ =
-      peers_.frozen_link.has_handshake_frame()
-          ? now
-          : std::min(fetcher_.get_transmit_deadline(), advertiser_.get_transmit_deadline());
+  transmit_at_ = std::min({peers_.frozen_link.get_handshake_deadline(),
+                           fetcher_.get_transmit_deadline(), advertiser_.get_transmit_deadline()});
   serve_at_ = server_.get_transmit_deadline();
 }
 
