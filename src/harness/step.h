@@ -36,6 +36,11 @@ struct Step : ActionSettings {
   ScenarioTime scheduled_time{};
 };
 
+inline bool steals_duty_key(const Scenario& scenario, const Step& step) {
+  return scenario.history.duty_key_limit != 0 &&
+         std::ranges::count(step.attacks, Attack::kMisuseDutyKey) != 0;
+}
+
 radio::MediumOptions get_medium_options(const Scenario& scenario);
 
 /// Applies partitions, heals, blocked links, loss, interference and `move_to`. Other steps change

@@ -51,8 +51,10 @@ void DutyLog::load_orders() {
   });
   add_stored_ids(state_);
   for (const NodeId id : state_.get_ids()) insert_id(id);
-  visit_orders(OrderKind::kDuty,
-               [this](const StoredOrder& order, std::size_t) { exclude_ids(order); });
+  visit_orders(OrderKind::kDuty, [this](const StoredOrder& order, std::size_t) {
+    exclude_ids(order);
+    loaded_serial_ = std::max(loaded_serial_, order.get_header().duty_serial);
+  });
 }
 
 void DutyLog::apply_order(const StoredOrder& order, Observer& observer) {

@@ -26,6 +26,9 @@ class DutyLog {
     return contains_id(id) && !std::ranges::binary_search(state_.get_ids(), id);
   }
 
+  /// True if a stored duty order proves that its delegation is corrupt.
+  bool has_lost_delegation() const { return loaded_serial_ > state_.get_serial(); }
+
   /// Returns the state that an order would produce. `words` are its OrderHead::duty_words.
   DutyState preview_state(const OrderHeader& header, ByteView words) const;
   /// Returns why the key in force may not sign the duty order `head`, whatever its limit.
@@ -55,6 +58,7 @@ class DutyLog {
 
   OrderStore& store_;
   DutyState state_;
+  std::uint16_t loaded_serial_ = 0;  // The highest of the duty orders that were loaded.
   StaticVector<NodeId, kMaxHeldDutyIdCount> ids_;
 };
 

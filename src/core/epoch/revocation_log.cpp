@@ -103,6 +103,7 @@ void RevocationLog::update_lost_orders() {
   if (awaited_state_ && includes_state(crypto_, store_, *awaited_state_, state_.rotation_count))
     awaited_state_.reset();
   const bool is_below = tracker_.has_awaited_sums() || awaited_state_ ||
+                        duty_log_.has_lost_delegation() ||
                         ((has_lost_ids_ || has_awaited_ids()) && !is_loss_abandoned_) ||
                         !floor_.is_reached_by(summary_) || !has_stored_all(unstored_);
   if (std::exchange(has_lost_orders_, is_below) != is_below) ++revision_;

@@ -34,17 +34,22 @@ ObservedState split_epoch_surplus(const ScenarioRun& run, std::uint32_t surplus,
   const auto& all_steps = run.get_steps();
   const auto end = std::ranges::upper_bound(all_steps, time, {}, &Step::time);
   ObservedState signed_counts;
+  // What a thief may have added by closing the duty key.
+  std::uint32_t closing_increment = 0;
   for (auto step = all_steps.begin(); step != end; ++step) {
+    if (steals_duty_key(run.get_scenario(), *step))
+      closing_increment = DutyState::kEpochsPerSerial - 1;
     raise_counts(signed_counts, {{}, step->order.rotation_count, step->table_increment});
   }
   ObservedState state;
-  if (signed_counts.table_increment == 0 || surplus <= signed_counts.rotation_count)
+  if (signed_counts.table_increment == 0 ||
+      surplus <= signed_counts.rotation_count + closing_increment)
     state.rotation_count = surplus;
   for (auto step = all_steps.begin(); step != end; ++step) {
     if (step->pumps.empty() || surplus < step->table_increment + step->order.rotation_count)
       continue;
     const std::uint32_t rotation_count = surplus - step->table_increment;
-    if (rotation_count <= signed_counts.rotation_count)
+    if (rotation_count <= signed_counts.rotation_count + closing_increment)
       raise_counts(state, {{}, rotation_count, step->table_increment});
   }
   return state;

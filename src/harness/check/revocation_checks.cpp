@@ -93,8 +93,7 @@ void check_orders_authentic(const Evidence& evidence, ViolationList& violations)
       const Step& step = evidence.run.get_steps()[event.value];
       const SignedOrder& order = step.order;
       (step.uses_duty_key ? duty_ids : signed_ids).insert(order.ids.begin(), order.ids.end());
-      is_duty_key_stolen |=
-          duty_key_limit != 0 && std::ranges::count(step.attacks, Attack::kMisuseDutyKey) != 0;
+      is_duty_key_stolen |= steals_duty_key(evidence.run.get_scenario(), step);
       if (step.loses_disk()) {
         for (const NodeIndex node : step.nodes) misused_ids.erase(node);
       }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "authority/duty_key.h"
+#include "storage/flash_faults.h"
 
 namespace fieldmesh::test {
 
@@ -9,6 +10,13 @@ inline DutySecret make_duty_secret(std::uint8_t seed) {
   DutySecret secret;
   secret[0] = seed;
   return secret;
+}
+
+inline void corrupt_order(MemoryFlash& flash, ByteView order) {
+  const std::vector<std::uint8_t> image = read_region(flash, {0, kFlashPageCount});
+  const auto match = std::ranges::search(image, order);
+  ASSERT_FALSE(match.empty());
+  flash.corrupt_byte(match.end() - 1 - image.begin(), 1);
 }
 
 class DelegatedKey {

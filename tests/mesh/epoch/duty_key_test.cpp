@@ -67,6 +67,22 @@ TEST_F(DutyKeyTest, NodeThatMissedTheDelegationCatchesUp) {
   EXPECT_EQ(late.get_status().key_commitment, pump.get_status().key_commitment);
 }
 
+TEST_F(DutyKeyTest, NodeWithACorruptOrderHoldsNoKeyUntilItHasFetchedIt) {
+  const ByteVector order = key.sign_ids({5});
+  submit_order(leaf, order);
+  for (const ByteVector& corrupt : {order, key.get_delegation()}) {
+    corrupt_order(east.flash, corrupt);
+    for (const NodeId id : {west.id, leaf.id, stolen.id}) mesh.disconnect_devices(id, east.id);
+    east.restart_node();
+    mesh.run_for(60s);
+    EXPECT_FALSE(east.get_status().key_commitment);
+
+    for (const NodeId id : {west.id, leaf.id, stolen.id}) mesh.connect_devices(id, east.id);
+    mesh.run_for(60s);
+    expect_lockout(2);
+  }
+}
+
 TEST_F(DutyKeyTest, TwoSetsOfAStolenKeyMergeWithoutTheRoot) {
   submit_order(pump, key.sign_ids({5}));
   set_connected(false);

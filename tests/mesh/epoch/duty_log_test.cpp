@@ -158,6 +158,11 @@ TEST_F(DutyLogTest, CancellationKeepsTheIdsUntilTheRootListsThem) {
   ASSERT_TRUE(node.receive_order(key.sign_ids({10})));
   EXPECT_FALSE(node.log->get_duty_log().is_local_id(NodeId{10}));
   ASSERT_EQ(node.receive_order(authority.sign_delegation({})->bytes), OrderOutcome::kApplied);
+  // Compaction then has erased every order that the log has dropped.
+  for (int count = 0; count < 2500; ++count) {
+    ASSERT_TRUE(node.receive_order(authority.sign_rotation()->bytes));
+    finish_maintenance(*node.log);
+  }
   for (int boot_count = 0; boot_count < 2; ++boot_count, node.restart_log()) {
     EXPECT_EQ(node.log->add_order(key.sign_ids({11})).error(), OrderError::kDutyKeyNotInForce);
     EXPECT_EQ(node.receive_order(key.sign_ids({11})), OrderOutcome::kRedundant);
@@ -196,6 +201,19 @@ TEST_F(DutyLogTest, OrderThatTheFlashRefusesStillExcludesItsIds) {
   EXPECT_EQ(node.receive_order(key.sign_ids({10})).error(), OrderError::kStorageFailure);
   EXPECT_TRUE(node.log->is_revoked(NodeId{10}));
   EXPECT_TRUE(node.log->has_lost_orders());
+}
+
+TEST_F(DutyLogTest, DutyOrderProvesThatItsDelegationIsCorrupt) {
+  ASSERT_TRUE(node.receive_order(key.sign_ids({10})));
+  const StateDigest digest = node.log->get_state().digest;
+  corrupt_order(node.flash, key.get_delegation());
+  node.restart_log();
+  EXPECT_TRUE(node.log->has_lost_orders());
+  EXPECT_THAT(node.list_revoked_ids(), ElementsAre(10));
+
+  ASSERT_EQ(node.receive_order(key.get_delegation()), OrderOutcome::kApplied);
+  EXPECT_FALSE(node.log->has_lost_orders());
+  EXPECT_EQ(node.log->get_state().digest, digest);
 }
 
 /// Any orders of stolen keys and of two copies of the authority reach any of five nodes.
