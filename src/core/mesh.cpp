@@ -55,7 +55,8 @@ Instant Mesh::run_timers() {
   Instant deadline = dissemination_.run_timers(now);
   deadline = std::min(deadline, key_manager_.run_timers(now));
   if (std::exchange(may_have_new_key_, false)) retry_deferred_frames();
-  monitor_.set_has_route(routes_.get_routes()[0].is_reachable());
+  const Route& home = routes_.get_routes()[0];
+  monitor_.set_has_route(home.is_reachable(), home.is_withdrawn());
   deadline = std::min(deadline, monitor_.run_timers(now));
   dispatch_link_events();
   deadline = std::min(deadline, route_checker_.run_timers(now));

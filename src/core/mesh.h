@@ -104,7 +104,7 @@ class Mesh final : public Network, private EpochListener {
   Dissemination dissemination_;
   RouteTable routes_;
   Advertiser advertiser_;
-  SuspicionTable suspicions_{environment_, routes_};
+  SuspicionTable suspicions_{environment_, links_.scheduler, routes_};
   Router router_;
   BeaconReceiver beacon_receiver_;
   ReversePaths reverse_paths_;

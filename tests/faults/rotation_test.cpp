@@ -43,6 +43,7 @@ TEST_P(RotationTest, HandOverAtRevokedNode) {
 TEST_P(RotationTest, HandOverAtNodeThatDiesAfterReachingOneNeighbor) {
   constexpr NodeId kVia{6};
   constexpr NodeId kNeighbor{5};
+  constexpr NodeId kSecondHop{4};
   FaultScenario scenario(GetParam(), 6, 1);
   scenario.loss = 0;
   scenario.add_rotation(10s, {kVia});
@@ -53,14 +54,24 @@ TEST_P(RotationTest, HandOverAtNodeThatDiesAfterReachingOneNeighbor) {
     if (sender != kNeighbor || frame.header.type != FrameType::kKeyOffer) return;
     kill_time = std::min(kill_time, reference.simulation.get_time());
   });
+  // The order alone would give the others the final key, so nothing passes the neighbour at first.
+  const auto isolate_hand_over = [&](FaultMesh& mesh) {
+    mesh.simulation.run_until(9999ms);
+    mesh.set_link_blocked(kNeighbor, kSecondHop, true);
+  };
+  isolate_hand_over(reference);
   reference.simulation.run_until(15s);
   ASSERT_LT(kill_time, 15s);
 
   scenario.add_event(kill_time, Action::kKill, {kVia});
   FaultMesh mesh(scenario);
   mesh.restrict_to_chain();
+  isolate_hand_over(mesh);
+  mesh.simulation.run_until(kill_time);
+  mesh.set_link_blocked(kNeighbor, kSecondHop, false);
   mesh.simulation.run_until(15s);
-  EXPECT_GT(mesh.find_events(EventType::kEpoch, kNeighbor).back().time, kill_time);
+  EXPECT_LE(mesh.find_adoption_time(kNeighbor, 1), kill_time);
+  EXPECT_GT(mesh.find_adoption_time(kPump, 1), kill_time);
   mesh.expect_common_key(1);
   mesh.expect_no_violation();
 }

@@ -86,7 +86,8 @@ class NeighborMonitor final : public FrameSource {
   void record_candidate(const Candidate& candidate);
   bool is_isolated() const { return !has_route_ && has_few_links(); }
   /// A boot, and the loss of the route to the node's own pump, start probes.
-  void set_has_route(bool has_route);
+  /// The failure of the pump ends them, because no other link leads to it.
+  void set_has_route(bool has_route, bool has_pump_failed);
 
   /// Returns the oldest queued event, after the monitor itself has reacted to it.
   std::optional<LinkEvent> take_event();
@@ -144,6 +145,7 @@ class NeighborMonitor final : public FrameSource {
   bool is_probe_due_ = false;
   bool is_sending_probe_ = false;
   bool has_route_ = true;  // So that the first set_has_route() after a boot starts probes.
+  bool has_pump_failed_ = false;
   Instant sweep_at_{};
   Instant probe_at_ = kNever;
   Instant offer_at_ = kNever;

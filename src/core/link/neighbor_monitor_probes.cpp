@@ -46,8 +46,10 @@ void NeighborMonitor::record_candidate(const Candidate& candidate) {
   if (has_few_links()) find_or_add_candidate(candidate);
 }
 
-void NeighborMonitor::set_has_route(bool has_route) {
+void NeighborMonitor::set_has_route(bool has_route, bool has_pump_failed) {
   if (std::exchange(has_route_, has_route) && !has_route) start_probes();
+  if (!std::exchange(has_pump_failed_, has_pump_failed) && has_pump_failed && !lacks_required_key())
+    probes_end_at_ = {};
 }
 
 bool NeighborMonitor::has_few_links() const {

@@ -80,6 +80,11 @@ void Advertiser::trigger_beacon(Duration max_delay) {
   }
 }
 
+void Advertiser::announce_withdrawal() {
+  trigger_budget_.refund_tokens(1);
+  trigger_beacon(environment_.get_reply_timeout());
+}
+
 void Advertiser::announce_renewal(Duration delay) {
   if (!is_renewing() || links_.scheduler.is_dense())
     return trigger_beacon(environment_.get_reply_timeout());
@@ -188,7 +193,10 @@ void Advertiser::transmit_beacon(Instant now) {
 }
 
 bool Advertiser::is_settled(Instant now) const {
-  if (now < unsettled_until_ || !links_.keys.has_key() || !table_.get_routes()[0].is_reachable())
+  // A route that is lost without a withdrawal may lead into another partition.
+  const Route& home = table_.get_routes()[0];
+  if (now < unsettled_until_ || !links_.keys.has_key() ||
+      !(home.is_reachable() || home.is_withdrawn()))
     return false;
   const NeighborSet sessions = links_.neighbors.get_sessions();
   for (const NeighborIndex index : sessions) {

@@ -18,6 +18,8 @@ class Advertiser final : public FrameSource {
   void enable_adverts();
   /// Sends a beacon within `max_delay`, subject to a rate limit, and repeats it with backoff.
   void trigger_beacon(Duration max_delay);
+  /// The retractions that precede a withdrawal may have used up the budget of early beacons.
+  void announce_withdrawal();
   /// Sends a beacon now, announced so that it also reaches a congested neighbourhood. It is the
   /// only beacon of a node without a key, and then has no routes and no valid tag.
   void send_probe_beacon();

@@ -104,6 +104,7 @@ void BeaconReceiver::report_candidate(const Candidate& candidate, const Neighbor
     const Route& home = routes_.get_routes()[0];
     const auto* advert = std::ranges::find(beacon.adverts, home.pump_id, &RouteAdvert::pump_id);
     if (!home.is_reachable() && advert != beacon.adverts.end() && advert->cost != kInfiniteCost &&
+        !home.is_advert_obsolete(*advert, environment_.get_time()) &&
         (sender == nullptr || !sender->is_alive())) {
       return monitor_.require_link(candidate, beacon.epoch);
     }

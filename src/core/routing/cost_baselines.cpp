@@ -34,6 +34,15 @@ void CostBaselines::confirm_cost(NodeId pump_id, Cost cost) {
   if (entry != entries_.end()) entry->baseline = std::min(entry->baseline, cost);
 }
 
+void CostBaselines::discard_baselines(NeighborIndex next_hop) {
+  for (const Route& route : routes_.get_routes()) {
+    Entry& entry = entries_[routes_.get_index(route)];
+    // Only a baseline that the next hop's cost has lowered.
+    if (route.next_hop == next_hop && entry.baseline <= route.distance.get_rank() + kUnitCost / 2)
+      entry.baseline = 0;
+  }
+}
+
 void CostBaselines::sample_costs(Instant now) {
   if (now < sample_at_) return;
   sample_at_ = now + kCostSampleInterval;
@@ -43,7 +52,8 @@ void CostBaselines::sample_costs(Instant now) {
     entry.sequence = std::max(entry.sequence, route.distance.get_sequence());
     const Cost last_cost = std::exchange(entry.last_cost, route.cost);
     // A route that has long been lost may return with any cost.
-    if (!route.is_reachable() && last_cost == kInfiniteCost) entry.baseline = 0;
+    if (!route.is_reachable() && !route.is_withdrawn() && last_cost == kInfiniteCost)
+      entry.baseline = 0;
     if (!route.is_reachable() || std::abs(route.cost - last_cost) > route.cost / 4) continue;
     // It rises slowly, so that the end of a detour is no surprise.
     const int limit = entry.baseline == 0 ? route.cost : entry.baseline + 1;

@@ -18,6 +18,8 @@ class CostBaselines {
   void confirm_sequence(NodeId pump_id, RouteSequence sequence);
   /// Needs no deadline, because the router's timers run every few seconds.
   void sample_costs(Instant now);
+  /// For the routes whose cost was a false advert of `next_hop`.
+  void discard_baselines(NeighborIndex next_hop);
 
  private:
   struct Entry {

@@ -28,6 +28,9 @@ constexpr Duration kMaxLossyDistrustTime = 30min;
 /// After a sign of congestion, unanswered packets cause no checks for a time that doubles.
 constexpr Duration kMinPause = 8s;
 constexpr Duration kMaxPause = 128s;
+/// Nearer to the pump, checks do not pause: the channel is often saturated, a false advert is
+/// plausible, and a congested neighbour's refusal takes only two frames.
+constexpr Cost kUnpausedCost = 4 * kUnitCost;
 constexpr unsigned kMaxQueryFailureCount = 4;
 /// Refusals in a row after which another path is tried.
 constexpr std::uint8_t kMaxRefusalCount = 2;
@@ -55,10 +58,14 @@ bool is_reportable(const Suspicion& entry) {
              : entry.is_distrusted() && entry.confirmation_count >= kReportedConfirmationCount;
 }
 
-Duration take_check_interval(Suspicion& entry) {
-  const Duration interval = compute_backoff(
+Duration get_check_interval(const Suspicion& entry) {
+  return compute_backoff(
       kMinCheckInterval, entry.backoff_count,
-      entry.is_distrusted() ? kMaxDistrustedCheckInterval : kMaxTrustedCheckInterval);
+      entry.confirmation_count > 0 ? kMaxDistrustedCheckInterval : kMaxTrustedCheckInterval);
+}
+
+Duration take_check_interval(Suspicion& entry) {
+  const Duration interval = get_check_interval(entry);
   increment_count(entry.backoff_count);
   return interval;
 }
@@ -96,13 +103,15 @@ bool RouteChecker::inspect_arrival(const Packet& packet) {
 void RouteChecker::inspect_departure(Packet& packet, const Neighbor& next_hop) {
   const Route* route = routes_.find_route(packet.destination);
   // An origin could choose a hop count at which an honest relay has to drop the packet.
-  if (route == nullptr || next_hop.id == packet.destination || links_.scheduler.is_saturated() ||
+  if (route == nullptr || next_hop.id == packet.destination ||
       packet.hop_count > kMaxHopCount / 2) {
     return;
   }
   const Cost cost = routes_.get_cost_via(*route, next_hop.index);
   const Instant now = environment_.get_time();
-  if (cost == kInfiniteCost || now < std::max(paused_until_, check_budget_.get_available_time()))
+  const bool is_paused = links_.scheduler.is_saturated() || now < paused_until_;
+  if (cost == kInfiniteCost || now < check_budget_.get_available_time() ||
+      (is_paused && is_pausable(cost)))
     return;
   const auto is_unconfirmed = [](const Suspicion& entry) {
     return !entry.is_idle() && !entry.is_advert_withheld && entry.confirmation_count == 0;
@@ -112,10 +121,8 @@ void RouteChecker::inspect_departure(Packet& packet, const Neighbor& next_hop) {
   // A relay may pass every probe and drop every message.
   const bool is_sample =
       !get_route_check_type(packet.body) && packet.body.size() > kSegmentOverheadBytes;
-  Suspicion* entry = suspicions_.start_first_check(
-      is_sample, next_hop.id,
-      {route->pump_id, routes_.get_advertised_distance(*route, next_hop.index),
-       static_cast<Cost>(cost - routes_.get_link_cost(next_hop.index))});
+  Suspicion* entry = suspicions_.start_first_check(is_sample, next_hop.id,
+                                                   routes_.get_advert(*route, next_hop.index));
   if (entry == nullptr) return;
   // A path of n hops has n relays that check it, and each check takes up to n hops.
   const int length = cost / kFullRateCost;
@@ -220,7 +227,7 @@ void RouteChecker::handle_transmit_result(Neighbor* neighbor, const TransmitResu
   Suspicion& entry = *sending_entry_;
   const Instant now = environment_.get_time();
   if (result.status != TransmitStatus::kSent && links_.scheduler.is_saturated() &&
-      !entry.is_advert_withheld) {
+      !entry.is_advert_withheld && is_pausable(entry.advert.cost)) {
     pause_checks();
     skip_check(entry);
   } else if (result.status != TransmitStatus::kSent) {
@@ -308,6 +315,7 @@ void RouteChecker::handle_reply(const Packet& packet) {
   suspicions_.baselines.confirm_sequence(reply->certificate.id, reply->sequence);
   if (entry->check == Check::kFirst) return handle_first_reply(*entry, *reply);
   if (entry->check == Check::kComparison) return handle_comparison_reply(*entry, *reply);
+  entry->verified_cost = entry->advert.cost;
   trust_neighbor(*entry);
 }
 
@@ -326,6 +334,14 @@ void RouteChecker::handle_refusal(const Packet& packet) {
   // A refusal that has waited in the congestion also explains the verdict.
   if (entry->is_distrusted())
     return entry->refusal_count < kMaxRefusalCount ? trust_neighbor(*entry) : skip_check(*entry);
+  // Congestion must not keep an advert withheld that only lacks a verification.
+  entry->verified_cost = entry->advert.cost;
+  if (const Neighbor* neighbor = links_.neighbors.find_session(entry->neighbor_id);
+      neighbor != nullptr && entry->is_advert_withheld &&
+      !suspicions_.is_implausible(*neighbor, entry->advert)) {
+    entry->is_advert_withheld = false;
+    suspicions_.pending_query = {entry->neighbor_id, entry->get_pump_id()};
+  }
   increment_count(entry->refusal_count);
   if (entry->check == Check::kFirst && entry->refusal_count >= kMaxRefusalCount)
     return schedule_check(*entry, Check::kComparison, {});
@@ -352,6 +368,7 @@ void RouteChecker::handle_first_reply(Suspicion& entry, const RouteCheckReply& r
   if (reply.status == SampleStatus::kUnknown) pause_checks();
   if (entry.sample != PacketDigest{} && entry.loss_score > 0) --entry.loss_score;
   schedule_check(entry, Check::kNone, take_check_interval(entry));
+  entry.verified_cost = entry.advert.cost;
   if (!entry.is_advert_withheld) return;
   suspicions_.baselines.confirm_cost(entry.get_pump_id(), entry.advert.cost);
   suspicions_.pending_query = {entry.neighbor_id, entry.get_pump_id()};
@@ -398,6 +415,12 @@ void RouteChecker::handle_timeout(Suspicion& entry) {
     }
     return distrust_neighbor(entry, Verdict::kSilent);
   }
+  // An implausible advert stays distrusted for as long as its checks fail.
+  if (entry.is_advert_withheld) {
+    entry.expires_at =
+        std::max(entry.expires_at,
+                 environment_.get_time() + kFalseAdvertDistrustTime + get_check_interval(entry));
+  }
   if (entry.is_other_path_working && !entry.has_retracted) {
     increment_count(entry.confirmation_count);
     entry.expires_at = environment_.get_time() + kSilentDistrustTime;
@@ -442,6 +465,9 @@ void RouteChecker::distrust_neighbor(Suspicion& entry, Verdict verdict) {
       environment_.get_time() +
       (verdict == Verdict::kLossy ? kUnconfirmedLossyTime : kUnconfirmedDistrustTime);
   if (entry.is_advert_withheld) entry.expires_at += kFalseAdvertDistrustTime;
+  for (Suspicion& other : suspicions_.get_entries()) {
+    if (other.neighbor_id == entry.neighbor_id) other.verified_cost = kInfiniteCost;
+  }
   entry.backoff_count = entry.confirmation_count = 0;
   // A lossy neighbour returns on probation.
   entry.loss_score = verdict == Verdict::kLossy ? kLossWeight : 0;
@@ -449,10 +475,23 @@ void RouteChecker::distrust_neighbor(Suspicion& entry, Verdict verdict) {
   schedule_check(entry, Check::kComparison, environment_.get_reply_timeout());
   const Neighbor* neighbor = links_.neighbors.find_session(entry.neighbor_id);
   if (neighbor == nullptr) return;
+  if (entry.is_advert_withheld) {
+    suspicions_.baselines.discard_baselines(neighbor->index);
+    // It need not repeat its advert for the node's own pump, which would start this check.
+    const Route& home = routes_.get_routes()[0];
+    if (home.pump_id != entry.get_pump_id() &&
+        routes_.find_advertisers(home).contains(neighbor->index))
+      suspicions_.start_first_check(/*has_sample=*/false, neighbor->id,
+                                    routes_.get_advert(home, neighbor->index));
+  }
   RouteAdverts adverts;
   adverts.push_back(entry.advert);
   router_.handle_adverts(*neighbor, adverts);  // The filter makes it a retraction.
   forwarder_.handle_route_change();
+}
+
+bool RouteChecker::is_pausable(Cost cost) const {
+  return cost > kUnpausedCost || links_.scheduler.is_dense();
 }
 
 void RouteChecker::pause_checks() {

@@ -53,6 +53,8 @@ class RouteChecker final : public FrameSource, public PacketInspector {
   void skip_check(Suspicion& entry);
   void schedule_check(Suspicion& entry, Check check, Duration delay);
   void distrust_neighbor(Suspicion& entry, Verdict verdict);
+  /// False if the checks of a route of `cost` continue on a congested channel.
+  bool is_pausable(Cost cost) const;
   void pause_checks();
   void trust_neighbor(Suspicion& entry);
 

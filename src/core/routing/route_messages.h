@@ -52,6 +52,9 @@ struct RouteAdvert {
   bool is_out_of_scope = false;
   /// In a retraction: for how many more seconds some node searches for the route.
   std::uint16_t search_seconds = 0;
+
+  /// A retraction of rank 0 says that the pump has failed, so no route of that number is left.
+  bool is_withdrawal() const { return cost == kInfiniteCost && distance.get_rank() == 0; }
 };
 
 /// The highest BootTag and the highest RouteAdvert::search_seconds.

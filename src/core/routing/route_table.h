@@ -9,6 +9,9 @@ namespace fieldmesh {
 /// A link of 9 dB or less, or one that needs two transmissions per frame.
 inline constexpr Cost kWeakLinkCost = 2 * kUnitCost;
 
+/// After a withdrawal, an advert of the same number is no reason for a new link for this long.
+inline constexpr Duration kObsoleteAdvertTime = 16s;
+
 struct Route {
   NodeId pump_id{};  // kNoNode in a free entry.
   Cost cost = kInfiniteCost;
@@ -33,12 +36,22 @@ struct Route {
   NeighborSet requesters;
   /// The neighbours that have received a poll since the route was lost.
   NeighborSet polled_neighbors;
+  CoarseInstant lost_at{};
+  /// When the node may again accept a whole burst of withdrawals.
+  CoarseInstant withdrawals_refilled_at{};
   RouteSequence requested_sequence{};
   Instant requested_at{};
   /// Traffic has used the route recently, so its changes are urgent until this instant.
   Instant active_until{};
 
   bool is_reachable() const { return cost != kInfiniteCost; }
+  /// Its pump has failed, so only a higher sequence number is feasible.
+  bool is_withdrawn() const { return !is_reachable() && distance.get_rank() == 0; }
+  /// True if the sender of `advert` is about to withdraw the route too.
+  bool is_advert_obsolete(const RouteAdvert& advert, Instant now) const {
+    return is_withdrawn() && now < lost_at + kObsoleteAdvertTime &&
+           !advert.distance.is_better_than(distance);
+  }
   /// Only such a route is advertised and repaired.
   bool is_in_scope(Instant now) const {
     return scope.proximity != Proximity::kFar || now < active_until || scope.has_demand(now);
@@ -97,6 +110,10 @@ class RouteTable {
   Cost get_cost_via(const Route& route, NeighborIndex neighbor) const;
   Distance get_advertised_distance(const Route& route, NeighborIndex neighbor) const {
     return adverts_[get_index(route)].get_distance(neighbor);
+  }
+  RouteAdvert get_advert(const Route& route, NeighborIndex neighbor) const {
+    return {route.pump_id, get_advertised_distance(route, neighbor),
+            adverts_[get_index(route)].get_cost(neighbor)};
   }
 
  private:

@@ -100,7 +100,9 @@ void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts)
     // The neighbours of a path in use provide its alternate next hops.
     if (advert.is_in_use) record_demand(*route);
     if (!is_own(*route)) {
-      if (table_.record_advert(*route, sender.index, advert)) {
+      const bool has_changed = table_.record_advert(*route, sender.index, advert);
+      if (advert.is_withdrawal()) handle_withdrawal(*route, sender, advert.distance.get_sequence());
+      if (has_changed) {
         if (advert.cost == kInfiniteCost && route->next_hop == sender.index)
           discard_weak_fallbacks(*route);
         update_route(*route);
@@ -163,6 +165,8 @@ bool Router::is_improved_by(const RouteAdverts& adverts, std::int8_t snr_db) con
   return std::ranges::any_of(adverts, [&](const RouteAdvert& advert) {
     const Route* route = table_.find_route(advert.pump_id);
     if (advert.cost == kInfiniteCost || !is_acceptable(advert, route)) return false;
+    if (route != nullptr && route->is_advert_obsolete(advert, environment_.get_time()))
+      return false;
     if (route == nullptr || !route->is_reachable()) {
       return (route != nullptr && route->is_in_scope(environment_.get_time())) ||
              is_near(table_, advert.pump_id, advert.cost + quality.get_cost());
@@ -226,7 +230,10 @@ void Router::report_next_hop_failures(NodeId pump_id, Evidence evidence) {
 
 void Router::handle_link_change(const LinkEvent& event) {
   for (Route& route : table_.get_routes()) route.polled_neighbors.erase(event.index);
-  if (!event.is_alive()) return discard_adverts(event.index);
+  if (!event.is_alive()) {
+    detect_at_ = {};
+    return discard_adverts(event.index);
+  }
   update_link_cost(links_.neighbors[event.index]);
   if (event.previous_state < LinkState::kMismatched) awaiting_first_update_.insert(event.index);
   if (event.state == LinkState::kReady && awaiting_first_update_.contains(event.index)) {
@@ -290,6 +297,10 @@ void Router::update_route(Route& route) {
   if (route.is_reachable() != was_reachable) {
     route.request_count = 0;
     route.polled_neighbors.clear();
+    if (was_reachable) {
+      route.lost_at = to_coarse_instant(environment_.get_time());
+      detect_at_ = {};
+    }
     update_scope(route);
     announce_reachability(route);
     if (&route == &get_home_route()) environment_.observer.on_route_changed(route.is_reachable());
@@ -360,7 +371,8 @@ Instant Router::run_timers(Instant now) {
   const bool is_restart_new = links_.restart_watch.take_announcement();
   if (now >= verify_at_ || is_restart_new) verify_next_hops(now, is_restart_new);
   if (now >= maintain_at_) maintain_required_routes(now);
-  return std::min({advance_at_, expire_at_, verify_at_, maintain_at_});
+  if (now >= detect_at_) detect_failed_pumps(now);
+  return std::min({detect_at_, advance_at_, expire_at_, verify_at_, maintain_at_});
 }
 
 void Router::verify_next_hops(Instant now, bool queries_all) {

@@ -110,6 +110,12 @@ class Router final : public FrameSource {
   /// Keeps the pump ids that an insider invented from outliving it.
   void expire_unused_routes(Instant now);
 
+  void handle_withdrawal(Route& route, const Neighbor& sender, RouteSequence sequence);
+  /// Makes every advert up to `sequence` unfeasible, unless the route was withdrawn too often.
+  void withdraw_route(Route& route, RouteSequence sequence);
+  /// Withdraws the route to a neighbouring pump that no neighbour reaches.
+  void detect_failed_pumps(Instant now);
+
   /// Returns null, and counts a drop, if the table has no room.
   Route* add_route(NodeId pump_id, RoutePriority priority);
   void require_route_until(NodeId pump_id, CoarseInstant end_time);
@@ -130,6 +136,7 @@ class Router final : public FrameSource {
   Instant advance_at_ = kNever;  // Of a pump's own sequence number.
   Instant advanced_at_{};
   Instant verify_at_{};
+  Instant detect_at_ = kNever;
   Instant expire_at_{kRouteExpiryInterval};
   Environment& environment_;
   Links& links_;

@@ -8,6 +8,10 @@ namespace {
 
 /// Leaves half of a repair's 60 s for the detection of the fault and for the answer.
 constexpr Duration kMaxRequestDelay = 32s;
+/// The neighbours that still advertise a withdrawn route withdraw it too within this time.
+constexpr Duration kWithdrawalSpreadTime = 6s;
+/// The count then alternates between this and the one below.
+constexpr int kMaxRequestCount = 16;
 
 }  // namespace
 
@@ -119,6 +123,10 @@ void Router::transmit_poll(Instant now) {
                                          table_.find_advertisers(route) - route.polled_neighbors) {
       Neighbor& neighbor = links_.neighbors[index];
       if (neighbor.state != LinkState::kReady || !neighbor.quality.is_weak()) continue;
+      // When the pump returns, a common neighbour passes its route on.
+      if (route.is_withdrawn() &&
+          links_.neighbors.find_matching(neighbor.live_neighbors).size() >= 2)
+        continue;
       schedule_poll(neighbor.quality.get_retry_time());
       if (!neighbor.accepts_traffic(now)) continue;
       requesting_route_index_ = table_.get_index(route);
@@ -139,6 +147,8 @@ void Router::transmit_next(Instant now) {
   earliest_request_at_ = std::ranges::min(request_deadlines_);
 
   Route& route = table_.get_routes()[requesting_route_index_];
+  if (route.is_withdrawn() && now < route.lost_at + kWithdrawalSpreadTime)
+    return schedule_request(route, route.lost_at + kWithdrawalSpreadTime);
   if (needs_polls(route)) schedule_poll(now + kBeaconInterval);
   const bool is_own_request = is_starved(route);
   const bool has_request = is_own_request || !route.requesters.empty();
@@ -157,8 +167,12 @@ void Router::transmit_next(Instant now) {
     return schedule_request(route, transit_request_budget_.get_available_time() +
                                        environment_.draw_delay({}, environment_.get_hop_time()));
   }
-  const NeighborSet candidates =
+  NeighborSet candidates =
       is_own_request ? find_request_targets(route) : table_.find_feasible(route, route.distance);
+  // The cheapest advertiser may be an insider that ignores requests.
+  if (!route.is_reachable() && route.request_count >= 2 && route.request_count % 2 == 0 &&
+      candidates.size() > 1)
+    candidates.erase(table_.find_cheapest(route, candidates).value_or(0));
   const auto target = candidates.find_minimum([&](NeighborIndex index) {
     // The route follows the answer, so a short backoff must not move it to a far worse link.
     const Neighbor& neighbor = links_.neighbors[index];
@@ -173,8 +187,8 @@ void Router::transmit_next(Instant now) {
     const Duration delay =
         compute_backoff(4 * reply_timeout, route.request_count, kBeaconInterval) +
         kRoundTripChannelDelays * links_.scheduler.get_queueing_delay();
-    route.request_count =
-        static_cast<std::uint8_t>(target ? std::min(route.request_count + 1, 16) : 0);
+    route.request_count = static_cast<std::uint8_t>(
+        !target ? 0 : route.request_count + (route.request_count < kMaxRequestCount ? 1 : -1));
     if (target) schedule_request(route, now + delay + get_request_delay(route));
   }
   if (!target || links_.neighbors[*target].state != LinkState::kReady) return;

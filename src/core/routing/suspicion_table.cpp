@@ -17,14 +17,17 @@ constexpr std::ptrdiff_t kMaxEntriesPerNeighbor = 3;
 }  // namespace
 
 RouteAdverts SuspicionTable::filter_adverts(const Neighbor& sender, const RouteAdverts& adverts) {
-  const auto has_entry = [&](auto predicate) {
-    return std::ranges::any_of(entries_, [&](const Suspicion& entry) {
-      return entry.neighbor_id == sender.id && predicate(entry);
-    });
+  const Instant now = environment_.get_time();
+  const bool is_ignored = has_entry(sender.id, &Suspicion::covers_all_pumps);
+  // One check at a time is enough for a neighbour that lies about every pump. But that pump may
+  // be dead, and must not keep a route in use from its check.
+  const bool is_checked =
+      has_entry(sender.id, [](const Suspicion& entry) { return !entry.is_idle(); });
+  const auto may_check = [&](NodeId pump_id) {
+    const Route* route = routes_.find_route(pump_id);
+    return !is_checked ||
+           (!is_ignored && route != nullptr && !route->is_withdrawn() && now < route->active_until);
   };
-  const bool is_ignored =
-      has_entry([](const Suspicion& entry) { return entry.covers_all_pumps(); });
-  const bool is_checked = has_entry([](const Suspicion& entry) { return !entry.is_idle(); });
   RouteAdverts accepted;
   const RouteAdvert* unchecked = nullptr;
   for (const RouteAdvert& advert : adverts) {
@@ -44,13 +47,11 @@ RouteAdverts SuspicionTable::filter_adverts(const Neighbor& sender, const RouteA
     } else if (!is_withheld) {
       accepted.push_back(advert);
     }
-    if (is_withheld && (unchecked == nullptr || advert.pump_id == routes_.get_routes()[0].pump_id))
+    if (is_withheld && (entry == nullptr || entry->is_idle()) && may_check(advert.pump_id) &&
+        (unchecked == nullptr || advert.pump_id == routes_.get_routes()[0].pump_id))
       unchecked = &advert;
   }
-  // One check at a time is enough for a neighbour that lies about every pump.
-  const Instant now = environment_.get_time();
-  if (unchecked == nullptr || is_checked || now < check_budget_.get_available_time())
-    return accepted;
+  if (unchecked == nullptr || now < check_budget_.get_available_time()) return accepted;
   if (Suspicion* entry = start_first_check(/*has_sample=*/false, sender.id, *unchecked)) {
     entry->is_advert_withheld = true;
     check_budget_.consume_token(now);
@@ -61,9 +62,15 @@ RouteAdverts SuspicionTable::filter_adverts(const Neighbor& sender, const RouteA
 bool SuspicionTable::is_implausible(const Neighbor& sender, const RouteAdvert& advert) const {
   if (advert.cost == kInfiniteCost || sender.id == advert.pump_id) return false;
   const Route* route = routes_.find_route(advert.pump_id);
-  if (route == nullptr) return false;
-  const bool is_needed = !route->is_reachable() || route->next_hop == sender.index;
+  const bool is_needed =
+      route == nullptr || !route->is_reachable() || route->next_hop == sender.index;
   if (is_needed && advert.cost > kMaxBlockingCheckCost) return false;
+  const auto verifies_advert = [&](const Suspicion& entry) {
+    return entry.get_pump_id() == advert.pump_id &&
+           entry.verified_cost < advert.cost + kMinCostGain;
+  };
+  if (needs_verification(sender, advert) && !has_entry(sender.id, verifies_advert)) return true;
+  if (route == nullptr) return false;
   // A weak link must not hide a neighbour's sudden claim, because the link may improve.
   const int link_cost = routes_.get_link_cost(sender.index);
   const bool has_fallen =
@@ -74,9 +81,29 @@ bool SuspicionTable::is_implausible(const Neighbor& sender, const RouteAdvert& a
           baselines.is_implausible(*route, advert.distance.get_sequence()));
 }
 
+bool SuspicionTable::needs_verification(const Neighbor& sender, const RouteAdvert& advert) const {
+  if (has_entry(sender.id, &Suspicion::has_false_advert)) return true;
+  const Route* route = routes_.find_route(advert.pump_id);
+  // In a dense layout every node is near the pump, and their checks would saturate the channel.
+  if (route == nullptr || advert.cost > kNearPumpCost || scheduler_.is_dense()) return false;
+  if (route->is_withdrawn()) return advert.distance.is_better_than(route->distance);
+  if (environment_.get_time() >= route->active_until) return false;
+  if (baselines.get_baseline(*route) != 0) return is_new_candidate(sender, advert);
+  // A node that has restarted beside a sinkhole can only compare it with the other neighbours.
+  NeighborSet others = routes_.find_advertisers(*route);
+  others.erase(sender.index);
+  const auto cheapest = routes_.find_cheapest(*route, others);
+  if (!cheapest) return false;
+  const RouteSequence sequence = advert.distance.get_sequence();
+  return advert.cost + 2 * kUnitCost < routes_.get_advert(*route, *cheapest).cost ||
+         (sequence > get_next(get_first_sequence(get_epoch(sequence))) &&
+          routes_.find_advertisers(*route, sequence).empty());
+}
+
 bool SuspicionTable::has_other_next_hop(const Neighbor& sender, const RouteAdvert& advert) const {
-  const Route& route = *routes_.find_route(advert.pump_id);
-  NeighborSet others = routes_.find_feasible(route, route.distance);
+  const Route* route = routes_.find_route(advert.pump_id);
+  if (route == nullptr) return false;
+  NeighborSet others = routes_.find_feasible(*route, route->distance);
   others.erase(sender.index);
   return !others.empty();
 }
@@ -103,8 +130,9 @@ bool SuspicionTable::accept_beacon_advert(const Neighbor& sender, const RouteAdv
 
 void SuspicionTable::query_advert(const Neighbor& sender, NodeId pump_id) {
   const Instant now = environment_.get_time();
-  const bool is_checked = std::ranges::any_of(entries_, [&](const Suspicion& entry) {
-    return entry.neighbor_id == sender.id && (!entry.is_idle() || now < entry.send_at);
+  const bool is_checked = has_entry(sender.id, [&](const Suspicion& entry) {
+    return entry.covers_all_pumps() ||
+           (entry.get_pump_id() == pump_id && (!entry.is_idle() || now < entry.send_at));
   });
   if (!is_checked && !pending_query && query_budget_.try_consume_token(now))
     pending_query = {sender.id, pump_id};

@@ -3,8 +3,11 @@
 // claim. See docs/route-checks.md.
 #pragma once
 
+#include <functional>
+
 #include "core/environment.h"
 #include "core/link/neighbor_table.h"
+#include "core/link/transmit_scheduler.h"
 #include "core/routing/cost_baselines.h"
 #include "core/routing/route_check.h"
 
@@ -60,10 +63,14 @@ struct Suspicion {
   /// The neighbour has retracted the route since the running check began.
   bool has_retracted = false;
   bool is_other_path_working = false;
+  /// The neighbour's cost at the last check that was answered, unless one has failed since.
+  Cost verified_cost = kInfiniteCost;
 
   NodeId get_pump_id() const { return advert.pump_id; }
   bool is_distrusted() const { return verdict != Verdict::kTrusted; }
   bool is_idle() const { return check == Check::kNone && !is_distrusted(); }
+  /// The neighbour must then verify its routes to the other pumps too.
+  bool has_false_advert() const { return is_distrusted() && is_advert_withheld; }
   /// A pump that is dead or invented cannot cause this, because it answers over no path.
   bool covers_all_pumps() const { return verdict == Verdict::kSilent && confirmation_count > 0; }
 };
@@ -76,14 +83,16 @@ struct AdvertQuery {
 
 class SuspicionTable {
  public:
-  SuspicionTable(Environment& environment, const RouteTable& routes)
-      : baselines(routes), environment_(environment), routes_(routes) {}
+  SuspicionTable(Environment& environment, const TransmitScheduler& scheduler,
+                 const RouteTable& routes)
+      : baselines(routes), environment_(environment), scheduler_(scheduler), routes_(routes) {}
 
   /// Returns the adverts that the router may apply. Those of a distrusted neighbour become
   /// retractions, and an implausible one is withheld until a check confirms it.
   RouteAdverts filter_adverts(const Neighbor& sender, const RouteAdverts& adverts);
   /// Any insider can forge a beacon, so a cheap advert in one only causes a route request.
   [[nodiscard]] bool accept_beacon_advert(const Neighbor& sender, const RouteAdvert& advert);
+  bool is_implausible(const Neighbor& sender, const RouteAdvert& advert) const;
   /// Returns null if the neighbour is distrusted, is being checked or was checked too recently, or
   /// if every entry is in use. A check without a sample does not delay one that has a sample.
   Suspicion* start_first_check(bool has_sample, NodeId neighbor_id, const RouteAdvert& advert);
@@ -98,7 +107,14 @@ class SuspicionTable {
  private:
   static constexpr std::size_t kCapacity = 10;
 
-  bool is_implausible(const Neighbor& sender, const RouteAdvert& advert) const;
+  /// True if `advert` is implausible until its sender has answered one check.
+  bool needs_verification(const Neighbor& sender, const RouteAdvert& advert) const;
+  template <typename Predicate>
+  bool has_entry(NodeId neighbor_id, Predicate predicate) const {
+    return std::ranges::any_of(entries_, [&](const Suspicion& entry) {
+      return entry.neighbor_id == neighbor_id && std::invoke(predicate, entry);
+    });
+  }
   /// True if `advert` lowers the rank of its sender into the best next hops of a stable route.
   bool is_new_candidate(const Neighbor& sender, const RouteAdvert& advert) const;
   bool has_other_next_hop(const Neighbor& sender, const RouteAdvert& advert) const;
@@ -106,6 +122,7 @@ class SuspicionTable {
   Suspicion* find_entry(NodeId neighbor_id, NodeId pump_id);
 
   Environment& environment_;
+  const TransmitScheduler& scheduler_;
   const RouteTable& routes_;
   /// Grows on demand, so that a quiet node has nothing to scan.
   StaticVector<Suspicion, kCapacity> entries_;

@@ -59,7 +59,7 @@ class ForwarderTest : public testing::Test {
   Confirmer confirmer{links};
   RouteTable routes;
   Advertiser advertiser{environment, links, revocations, routes};
-  SuspicionTable suspicions{environment, routes};
+  SuspicionTable suspicions{environment, links.scheduler, routes};
   Router router{environment, links, monitor, revocations, routes, advertiser, suspicions};
   std::array<ReversePaths::Entry, ReversePaths::kSetCount> path_entries{};
   ReversePaths reverse_paths{links.neighbors, path_entries};

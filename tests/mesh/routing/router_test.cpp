@@ -114,8 +114,10 @@ TEST(RouteRenewal, ReplacesTheRoutesOfARevokedSinkholeWithoutItsRetraction) {
   mesh.run_for(20s);
   const auto get_cost = [last] { return last->get_status().routes[0].expected_transmissions; };
   const float true_cost = get_cost();
+  // A cheaper advert would be checked even before the route has a baseline.
+  constexpr Cost kFalseCost = 3 * kUnitCost;
   const RouteAdverts adverts(
-      std::array{RouteAdvert{pump.id, {RouteSequence{1000}, kUnitCost}, kUnitCost}});
+      std::array{RouteAdvert{pump.id, {RouteSequence{1000}, kFalseCost}, kFalseCost}});
   sinkhole.send_frame(*last, FrameType::kRouteUpdate, encode_route_adverts(adverts));
   mesh.run_for(5s);
   ASSERT_LT(get_cost(), true_cost / 2);
