@@ -31,7 +31,7 @@ constexpr Duration kMaxPause = 128s;
 /// Nearer to the pump, checks do not pause: the channel is often saturated, a false advert is
 /// plausible, and a congested neighbour's refusal takes only two frames.
 constexpr Cost kUnpausedCost = 4 * kUnitCost;
-constexpr unsigned kMaxQueryFailureCount = 4;
+constexpr unsigned kMaxQueryFailureCount = 16;
 /// Refusals in a row after which another path is tried.
 constexpr std::uint8_t kMaxRefusalCount = 2;
 /// Neighbours that are checked, or distrusted although no other path is known to work.
@@ -164,8 +164,7 @@ Instant RouteChecker::run_timers(Instant now) {
 // ---- Requests ----
 
 Instant RouteChecker::get_transmit_deadline() const {
-  if (suspicions_.pending_query) return {};
-  Instant deadline = kNever;
+  Instant deadline = suspicions_.pending_query ? query_at_ : kNever;
   for (const Suspicion& entry : suspicions_.get_entries()) {
     if (entry.check != Check::kNone) deadline = std::min(deadline, entry.send_at);
   }
@@ -174,7 +173,8 @@ Instant RouteChecker::get_transmit_deadline() const {
 
 void RouteChecker::transmit_next(Instant now) {
   sending_entry_ = nullptr;
-  sent_query_ = std::exchange(suspicions_.pending_query, std::nullopt);
+  sent_query_ =
+      now >= query_at_ ? std::exchange(suspicions_.pending_query, std::nullopt) : std::nullopt;
   if (sent_query_) {
     Neighbor* neighbor = links_.neighbors.find_session(sent_query_->neighbor_id);
     if (neighbor == nullptr || neighbor->state != LinkState::kReady) return;
@@ -221,6 +221,7 @@ void RouteChecker::handle_transmit_result(Neighbor* neighbor, const TransmitResu
   if (sent_query_ && result.status != TransmitStatus::kSent && neighbor != nullptr &&
       neighbor->quality.get_failure_count() < kMaxQueryFailureCount && !suspicions_.pending_query) {
     suspicions_.pending_query = sent_query_;
+    query_at_ = neighbor->quality.get_retry_time();
   }
   // The check may have ended meanwhile.
   if (sending_entry_ == nullptr || sending_entry_->timeout_at == kNever) return;
@@ -334,18 +335,24 @@ void RouteChecker::handle_refusal(const Packet& packet) {
   // A refusal that has waited in the congestion also explains the verdict.
   if (entry->is_distrusted())
     return entry->refusal_count < kMaxRefusalCount ? trust_neighbor(*entry) : skip_check(*entry);
-  // Congestion must not keep an advert withheld that only lacks a verification.
   entry->verified_cost = entry->advert.cost;
-  if (const Neighbor* neighbor = links_.neighbors.find_session(entry->neighbor_id);
-      neighbor != nullptr && entry->is_advert_withheld &&
-      !suspicions_.is_implausible(*neighbor, entry->advert)) {
-    entry->is_advert_withheld = false;
-    suspicions_.pending_query = {entry->neighbor_id, entry->get_pump_id()};
-  }
+  if (entry->is_advert_withheld) release_advert(*entry);
   increment_count(entry->refusal_count);
   if (entry->check == Check::kFirst && entry->refusal_count >= kMaxRefusalCount)
     return schedule_check(*entry, Check::kComparison, {});
   skip_check(*entry);
+}
+
+void RouteChecker::release_advert(Suspicion& entry) {
+  // Congestion inflates the baseline too, so it must not decide if every path refuses checks.
+  const Route* route = routes_.find_route(entry.get_pump_id());
+  if (route == nullptr || !route->is_reachable() || entry.check == Check::kComparison)
+    suspicions_.baselines.confirm_cost(entry.get_pump_id(), entry.advert.cost);
+  const Neighbor* neighbor = links_.neighbors.find_session(entry.neighbor_id);
+  if (neighbor == nullptr || suspicions_.is_implausible(*neighbor, entry.advert)) return;
+  entry.is_advert_withheld = false;
+  entry.refusal_count = 0;
+  suspicions_.pending_query = {entry.neighbor_id, entry.get_pump_id()};
 }
 
 void RouteChecker::handle_first_reply(Suspicion& entry, const RouteCheckReply& reply) {

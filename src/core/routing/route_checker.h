@@ -46,6 +46,8 @@ class RouteChecker final : public FrameSource, public PacketInspector {
   bool verify_reply(const RouteCheckReply& reply, ByteView body);
   void handle_reply(const Packet& packet);
   void handle_refusal(const Packet& packet);
+  /// After a refusal, accepts a withheld advert unless another path may still refute it.
+  void release_advert(Suspicion& entry);
   void handle_first_reply(Suspicion& entry, const RouteCheckReply& reply);
   void handle_comparison_reply(Suspicion& entry, const RouteCheckReply& reply);
   void handle_timeout(Suspicion& entry);
@@ -74,6 +76,7 @@ class RouteChecker final : public FrameSource, public PacketInspector {
   std::array<PumpKey, 2> pump_keys_{};
   RateLimiter<kRouteCheckCertificateRate> certificate_budget_;
   RateLimiter<kRouteCheckRate> check_budget_;
+  Instant query_at_{};
   Instant paused_until_{};
   unsigned pause_count_ = 0;
 };
