@@ -58,15 +58,25 @@ TEST(AttackEffectTest, FramesReachTheDefenseThatTheyTarget) {
 
 TEST(AttackEffectTest, ThiefThatRenumbersFramesRelaysEachPacketOnce) {
   // The forged acknowledgements make the thief and its neighbours ask for confirmations.
-  SimulatedMesh mesh(R"(
+  Scenario scenario = take_value_or_throw(parse_scenario(R"(
     duration_s = 60
     traffic = { reading_interval_s = 2 }
     field.nodes = [[1, "pump", 0, 0], [2, "controller", 150, 0], [3, "controller", 300, 0],
                    [4, "controller", 450, 0], [5, "controller", 600, 0]]
-    event = [{ at_s = 0, action = "steal", nodes = [3], attacks = ["request_key", "forge_ack"] }])");
-  mesh.simulation.run_until(60s);
-  const auto counts = mesh.simulation.collect_measurements().drop_counts;
-  EXPECT_LT(counts[to_underlying(DropReason::kDuplicate)], 100U);
+    event = [{ at_s = 0, action = "steal", nodes = [3], attacks = ["request_key", "forge_ack"] }])"));
+  // They also destroy genuine ones, which repeats some packets. A thief whose packets are never
+  // confirmed repeats each of them hundreds of times.
+  std::size_t message_count = 0;
+  std::size_t duplicate_count = 0;
+  for (scenario.seed = 1; scenario.seed <= 16; ++scenario.seed) {
+    SimulatedMesh mesh(scenario);
+    mesh.simulation.run_until(60s);
+    for (std::uint32_t id = 1; id <= 5; ++id)
+      message_count += mesh.find_events(EventType::kSend, NodeId{id}).size();
+    duplicate_count +=
+        mesh.simulation.collect_measurements().drop_counts[to_underlying(DropReason::kDuplicate)];
+  }
+  EXPECT_LT(duplicate_count, message_count);
 }
 
 TEST(AttackEffectTest, TrafficRecoversFromForgedSearchesAfterTheRevocation) {
