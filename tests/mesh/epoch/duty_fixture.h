@@ -14,9 +14,9 @@ inline DutySecret make_duty_secret(std::uint8_t seed) {
 
 inline void corrupt_order(MemoryFlash& flash, ByteView order) {
   const std::vector<std::uint8_t> image = read_region(flash, {0, kFlashPageCount});
-  const auto match = std::ranges::search(image, order);
-  ASSERT_FALSE(match.empty());
-  flash.corrupt_byte(match.end() - 1 - image.begin(), 1);
+  const auto match = std::search(image.begin(), image.end(), order.begin(), order.end());
+  ASSERT_TRUE(match != image.end());
+  flash.corrupt_byte(match - image.begin() + order.size() - 1, 1);
 }
 
 class DelegatedKey {
