@@ -68,6 +68,16 @@ Instant Mesh::run_timers() {
   return std::min(deadline, dissemination_.get_verification_time());
 }
 
+RevocationLog::Result Mesh::submit_order(ByteView order) {
+  replica_tracker_.clear_replicas();
+  // The token is the wave's only authority, so the wave need not wait for the signature check.
+  if (const auto head = parse_order(order); head && head->token) {
+    dissemination_.wave.start_wave(*head->token, WakeWave::Role::kSource);
+    if (dissemination_.wave.has_pending_strobe()) start_transmission();
+  }
+  return dissemination_.submit_order(order);
+}
+
 Instant Mesh::start_transmission() {
   if (environment_.get_time() >= key_manager_.get_shutdown_time()) return kNever;
   return links_.scheduler.start_next_transmission(get_readiness());

@@ -24,10 +24,7 @@ class Mesh final : public Network, private EpochListener {
   void handle_frame(const ReceivedFrame& received);
   void handle_transmit_result(const TransmitResult& result);
   Instant run_timers();
-  RevocationLog::Result submit_order(ByteView order) {
-    replica_tracker_.clear_replicas();
-    return dissemination_.submit_order(order);
-  }
+  RevocationLog::Result submit_order(ByteView order);
   MeshStatus get_status() const;
   Updater* find_updater() { return updater_ ? &*updater_ : nullptr; }
   PowerSupply& get_power_supply() { return links_.power_supply; }

@@ -80,7 +80,7 @@ void KeyManager::check_stored_orders() {
 }
 
 RevocationLog::Result KeyManager::submit_order(ByteView order) {
-  links_.transmitter.cancel_transmit();
+  links_.transmitter.withdraw_keyed_frames();
   const RevocationLog::Result result = revocations_.add_order(order);
   order_retry_.record_order(result, order, environment_.get_time());
   needs_seal_check_ = true;  // An order that adds nothing may still name the final key.

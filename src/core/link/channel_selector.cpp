@@ -12,6 +12,9 @@ constexpr int kMinFallbackDistance = 4;
 constexpr std::uint8_t kPumpFallbackCount = 16;
 /// How often each link tries kControlChannel again.
 constexpr Duration kControlProbeInterval = 60s;
+/// The same without a sign of a jam. A few lost frames have usually moved the link, and the visits
+/// of both its ends take 0.16 mA meanwhile.
+constexpr Duration kQuietProbeInterval = 1s;
 /// A jammed node searches after this many failures, because its neighbour may not know of the jam.
 constexpr unsigned kJammedSearchFailureCount = 2;
 
@@ -47,7 +50,8 @@ void ChannelSelector::draw_data_channels(TransmitRequest& request) {
 
 void ChannelSelector::choose_control_channel(const Neighbor& neighbor, TransmitRequest& request) {
   if (const Instant now = environment_.get_time(); now >= probe_at_) {
-    probe_at_ = now + kControlProbeInterval;
+    probe_at_ = now + (interference_level_ == InterferenceLevel::kNone ? kQuietProbeInterval
+                                                                       : kControlProbeInterval);
     next_on_alternate_.clear();
   }
   request.prefers_alternate_control = next_on_alternate_.contains(neighbor.index);

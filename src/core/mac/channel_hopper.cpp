@@ -47,7 +47,11 @@ void ChannelHopper::record_jammed_neighbor() {
   use_both_channels(kBothChannelsTime);
 }
 
-void ChannelHopper::record_alternate_exchange() {
+void ChannelHopper::record_exchange(std::uint8_t channel) {
+  if (channel != kAlternateControlChannel) {
+    alternate_exchange_time_ = RadioInstant::min();
+    return;
+  }
   const RadioInstant now = context_.phy.get_time();
   const RadioInstant previous_time = std::exchange(alternate_exchange_time_, now);
   const bool is_repeated =

@@ -39,8 +39,8 @@ class ChannelHopper {
   void record_tone(std::uint8_t channel);
   /// A neighbour's strobe says that its kControlChannel is jammed.
   void record_jammed_neighbor();
-  /// A strobe on kAlternateControlChannel was answered, by this radio or for it.
-  void record_alternate_exchange();
+  /// A strobe on `channel` was answered, by this radio or for it.
+  void record_exchange(std::uint8_t channel);
 
   /// Follows a change of the listen settings.
   void schedule_visit();
@@ -71,6 +71,7 @@ class ChannelHopper {
   RadioInstant window_start_{};
   RadioInstant both_channels_until_{};
   RadioInstant jammed_neighbor_until_{};
+  /// The latest exchange, if it was on kAlternateControlChannel.
   RadioInstant alternate_exchange_time_ = RadioInstant::min();
   /// A tone on kControlChannel makes the visits frequent until then, because each polls the
   /// carrier.

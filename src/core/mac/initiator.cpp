@@ -50,7 +50,7 @@ void Initiator::handle_answer(const AirFrame& answer) {
 
   if (phase_ == Phase::kStrobing) {
     result_.answered_at = context_.phy.to_node_time(sent.start_time);
-    if (control_channel_ == kAlternateControlChannel) hopper_.record_alternate_exchange();
+    hopper_.record_exchange(control_channel_);
     if (answer.get_type() == FrameType::kPhaseAck) {
       result_.receiver = {context_.phy.to_node_time(answer_end) + answer.countdown, answer.load};
     }

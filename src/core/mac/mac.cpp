@@ -61,7 +61,7 @@ void Mac::dispatch_frame(const Reception& reception, bool is_addressed) {
     case FrameKind::kStrobe:
       if (!can_answer) break;
       responder_.handle_strobe(reception);
-      if (reception.channel == kAlternateControlChannel) hopper_.record_alternate_exchange();
+      hopper_.record_exchange(reception.channel);
       break;
     case FrameKind::kBroadcastStrobe:
       responder_.handle_broadcast_strobe(reception.frame);
