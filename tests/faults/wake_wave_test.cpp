@@ -86,6 +86,18 @@ TEST_F(WakeWaveHeavyTest, NoBeaconSeparatesTheWaveFromTheKey) {
   EXPECT_THAT(early_ids, testing::IsEmpty());
 }
 
+TEST(WakeWaveTest, StartsBeforeTheSignatureCheckOfTheHandOver) {
+  FaultScenario scenario(PowerMode::kLow, 3, 1);
+  scenario.add_rotation(10s, {NodeId{3}});
+  FaultMesh mesh(scenario);
+  bool has_started = false;
+  mesh.add_frame_tap([&](NodeId /*sender*/, const Frame& frame) {
+    has_started |= frame.header.type == FrameType::kWake;
+  });
+  mesh.simulation.run_until(10s + 10ms);
+  EXPECT_TRUE(has_started);
+}
+
 TEST(WakeWaveRepairTest, NodeThatMissesTheFinalOffersAsksAtTheFirstFrameUnderThatKey) {
   constexpr NodeId kHandOver{10};
   FaultScenario scenario(PowerMode::kLow, 10, 3);
