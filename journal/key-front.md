@@ -35,5 +35,5 @@ controller and 1 ms at a pump, and a damaged copy of an order would use up the t
 ## What remains
 
 At 40,000 nodes, 99% have stored the order after 0.92 to 1.30 s, and have the key 0.1 to 0.25 s later. The last adoption, 1.48 to 1.95 s, belongs to 5 to 20 nodes that store the order up to 0.9 s
-after the rest, and then have the key within 10 ms. They have probably slept through the wake wave; that is not traced. Each offer also waits
+after the rest, and then have the key within 10 ms. They have probably slept through the wake wave; [a later entry](late-adoptions.md) traces them. Each offer also waits
 1.3 ms for the key's flash write, which could follow the transmission.
