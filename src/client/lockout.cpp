@@ -250,6 +250,10 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
   for (const NodeId id : revocations.at("revoked").get<std::vector<NodeId>>())
     lockout.revoked.push_back({id, names[id]});
   std::ranges::reverse(lockout.revoked);
+  std::stable_partition(lockout.revoked.begin(), lockout.revoked.end(),
+                        [&query](const NamedDevice& device) {
+                          return std::ranges::count(query.required_ids, device.id) != 0;
+                        });
   for (const NodeId id : revocations.value("unproven", std::vector<NodeId>{}))
     lockout.unproven.push_back({id, names[id]});
   for (const NodeId id : query.required_ids) {

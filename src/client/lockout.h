@@ -45,7 +45,7 @@ struct Lockout {
   bool has_site_list = false;
   /// Another pump has reported more devices than this one stores.
   bool has_dropped_devices = false;
-  std::vector<NamedDevice> revoked;  // Newest first.
+  std::vector<NamedDevice> revoked;  // Those of the query, and then the newest first.
   /// The site list has replaced these devices, but they still get every key.
   std::vector<NamedDevice> replaced_not_revoked;
   /// Revoked here by a duty key that is cancelled or closed. The state's key does not exclude them.

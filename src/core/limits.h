@@ -114,6 +114,8 @@ inline constexpr Duration kMinOutage = 2s;
 /// A rotation loses the packets that a revoked relay holds, and ends an insider's attacks. For this
 /// long after it, receipts are hardly held and controllers repeat an unanswered segment early.
 inline constexpr Duration kRotationRecoveryTime = 10s;
+/// Within that time, a pump can keep the relays towards another pump awake for this long.
+inline constexpr Duration kPathWakeTime = 1500ms;
 /// An order that revokes more nodes may break a reverse path more often than searches can bridge.
 /// Idle controllers then send a keepalive, spread over at least this time.
 inline constexpr std::uint32_t kMaxSearchedBreakCount = 3;

@@ -17,7 +17,7 @@ ContactSnapshot parse_snapshot(nlohmann::ordered_json& document) {
     return WallTime{WallTime::duration{json.get<std::int64_t>()}};
   };
   ContactSnapshot snapshot{parse_hex_field<StateDigest>(document, "state_digest"),
-                           parse_time(document.at("taken_ms")),
+                           parse_time(document.at("ordered_ms")),
                            parse_time(document.at("listening_since_ms"))};
   for (const auto& entry : document.at("controllers")) {
     const NodeId id{entry.at(0).get<std::uint32_t>()};
@@ -32,13 +32,13 @@ ContactSnapshot parse_snapshot(nlohmann::ordered_json& document) {
 }
 
 auto get_distinguishing_fields(const ContactSnapshot& snapshot) {
-  return std::tie(snapshot.digest, snapshot.taken_at, snapshot.silent_pumps);
+  return std::tie(snapshot.digest, snapshot.ordered_at, snapshot.silent_pumps);
 }
 
 std::string encode_snapshot(const ContactSnapshot& snapshot) {
   auto document = create_document(kSnapshotFormat);
   document["state_digest"] = encode_hex(snapshot.digest);
-  document["taken_ms"] = snapshot.taken_at.time_since_epoch().count();
+  document["ordered_ms"] = snapshot.ordered_at.time_since_epoch().count();
   document["listening_since_ms"] = snapshot.listening_since.time_since_epoch().count();
   const auto add_entry = [&document](const char* list, NodeId id, WallTime time) {
     document[list].push_back({to_underlying(id), time.time_since_epoch().count()});

@@ -13,14 +13,15 @@ namespace fieldmesh {
 
 struct ContactSnapshot {
   StateDigest digest{};
-  /// When the pump stored that state.
-  WallTime taken_at{};
-  /// Since this time the pump had run without a restart or a step of its wall clock, so
-  /// `controllers` has every contact in between.
+  /// When the first pump stored that state, as far as this one knows. It only ever falls.
+  WallTime ordered_at{};
+  /// From this time until it stored the state, the pump ran without a restart or a step of its wall
+  /// clock, so `controllers` has every contact in between.
   WallTime listening_since{};
   /// Each has the time of its last contact.
   ConfirmationTable controllers;
-  /// The pumps that had missed a roll call before `taken_at` and have not returned, with its time.
+  /// The pumps that had missed a roll call before `ordered_at` and have not returned, with its
+  /// time.
   std::map<NodeId, WallTime> silent_pumps;
 };
 

@@ -44,7 +44,7 @@ struct Summary {
   StateDigest digest{};
   /// The pump's wall clock, to a second.
   WallTime signed_at{};
-  /// ContactSnapshot::taken_at and `listening_since`, on that clock. Zero without a snapshot.
+  /// ContactSnapshot::ordered_at and `listening_since`, on that clock. Zero without a snapshot.
   WallTime state_changed_at{};
   WallTime listening_since{};
   /// Network::is_state_unconfirmed().

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "pump/pump_limits.h"
+
 namespace fieldmesh {
 
 bool PumpReport::has_own_confirmation(NodeId controller, const StateDigest& state) const {
@@ -50,7 +52,11 @@ void SummaryExchange::handle_state_change() {
     return has_new_ids_ = true;
   });
   overlay_.handle_state_change();
-  if (publisher_.handle_state_change()) snapshot_at_ = get_time();
+  if (publisher_.handle_state_change()) {
+    snapshot_at_ = get_time();
+    for (const auto& [id, peer] : peers_) adopt_order_time(peer);
+    wake_at_ = get_time() + kPathWakeInterval;
+  }
   state_changed_at_ = get_time();
   ++revision_;
 }
@@ -74,6 +80,7 @@ void SummaryExchange::handle_summary(const SignedSummary& signed_summary) {
     has_new_ids_ = true;
   }
   report.digest = summary.digest;
+  if (summary.is_urgent) peer.completed_digest = summary.digest;
   report.is_unconfirmed = summary.is_unconfirmed;
   const Duration age = get_time() - report.heard_at.value_or(get_time());
   report.clock_offset =
@@ -81,6 +88,11 @@ void SummaryExchange::handle_summary(const SignedSummary& signed_summary) {
   const bool has_snapshot = summary.state_changed_at != WallTime{};
   report.state_changed_at = has_snapshot ? std::optional(summary.state_changed_at) : std::nullopt;
   report.listening_since = has_snapshot ? std::optional(summary.listening_since) : std::nullopt;
+  peer.ordered_at.reset();
+  // Both times are rounded down to a second.
+  if (has_snapshot)
+    peer.ordered_at = get_wall_time() - (summary.signed_at - summary.state_changed_at) + 1s;
+  adopt_order_time(peer);
   for (const NodeId id : summary.missing_ids) {
     if (id != own_report_.pump_id) heard_devices_.add_missing_device(id);
   }
@@ -165,6 +177,14 @@ std::vector<NodeId> SummaryExchange::list_missing_ids() const {
   return ids;
 }
 
+void SummaryExchange::adopt_order_time(const Peer& peer) {
+  std::optional<ContactSnapshot>& snapshot = publisher_.get_snapshot();
+  if (!snapshot || !peer.ordered_at || peer.report.digest != snapshot->digest) return;
+  // Without this margin, the drift between two clocks would lower the time at each exchange.
+  const auto drift = (get_wall_time() - *peer.ordered_at) / (1'000'000 / (2 * kMaxClockDriftPpm));
+  snapshot->ordered_at = std::min(snapshot->ordered_at, *peer.ordered_at + drift);
+}
+
 void SummaryExchange::copy_contact(PumpReport& report) {
   const PumpContact& contact = freshness_.get_contact(report.pump_id);
   static_cast<PumpContact&>(report) = contact;
@@ -207,6 +227,19 @@ void SummaryExchange::update_contacts() {
   }
 }
 
+void SummaryExchange::wake_paths() {
+  const auto is_awaited = [this](const auto& entry) {
+    return !entry.second.report.unreachable_since &&
+           entry.second.completed_digest != context_.revocations.get_state().digest;
+  };
+  wake_at_ = kNever;
+  if ((publisher_.has_published_result() && std::ranges::none_of(peers_, is_awaited)) ||
+      snapshot_at_ < get_time() - kRotationRecoveryTime)
+    return;
+  overlay_.wake_paths();
+  wake_at_ = get_time() + kPathWakeInterval;
+}
+
 void SummaryExchange::run_timers() {
   const bool is_check_due = !peers_.empty() && get_time() >= check_at_;
   if (is_check_due) {
@@ -221,11 +254,12 @@ void SummaryExchange::run_timers() {
     publisher_.set_missing_ids(list_missing_ids());
   }
   publisher_.run_timers();
+  if (get_time() >= wake_at_) wake_paths();
   overlay_.run_timers();
 }
 
 Instant SummaryExchange::get_deadline() const {
-  return std::min(overlay_.get_deadline(), publisher_.get_deadline());
+  return std::min({overlay_.get_deadline(), publisher_.get_deadline(), wake_at_});
 }
 
 std::vector<const PumpReport*> SummaryExchange::list_reports() const {
@@ -246,7 +280,7 @@ void SummaryExchange::refresh_reports() {
   own_report_.controllers = publisher_.get_table();
   own_report_.heard_at = get_time();
   if (const auto& snapshot = publisher_.get_snapshot()) {
-    own_report_.state_changed_at = snapshot->taken_at;
+    own_report_.state_changed_at = snapshot->ordered_at;
     own_report_.listening_since = snapshot->listening_since;
   }
   for (auto& [id, peer] : peers_) {

@@ -72,10 +72,14 @@ class SummaryExchange final : private OverlayListener {
     AttachmentId status;
     SummaryVersion table_version = 0;
     std::uint32_t clock_id = 0;
+    /// The latest time on this pump's clock that Summary::state_changed_at may mean.
+    std::optional<WallTime> ordered_at;
     /// That of the last update_contacts().
     std::optional<Instant> unreachable_since;
     /// An earlier boot's table may list controllers that the pump has lost with its disk.
     bool has_table_of_boot = false;
+    /// The state of its last urgent summary.
+    StateDigest completed_digest{};
 
     bool lists_id(NodeId id) const {
       return has_table_of_boot && find_table_entry(report.controllers, id) != nullptr;
@@ -92,8 +96,12 @@ class SummaryExchange final : private OverlayListener {
   bool is_listed(NodeId id) const;
   bool is_missing(NodeId id, NodeId reporter) const;
   std::vector<NodeId> list_missing_ids() const;
+  /// Keeps the time of the order, in case the pumps that got it first lose their disks.
+  void adopt_order_time(const Peer& peer);
   void copy_contact(PumpReport& report);
   void update_contacts();
+  /// Repeats until every pump has completed the new state.
+  void wake_paths();
 
   const PumpContext& context_;
   HeardDevices heard_devices_;
@@ -108,6 +116,7 @@ class SummaryExchange final : private OverlayListener {
   bool has_new_ids_ = true;
   std::size_t own_id_count_ = 0;
   Instant check_at_{};
+  Instant wake_at_ = kNever;
   /// Set until the pumps that have not shown the new state have been challenged.
   std::optional<Instant> state_changed_at_;
   /// Empty unless this boot has taken the ContactSnapshot.

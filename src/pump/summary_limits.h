@@ -64,6 +64,8 @@ inline constexpr int kLinkBurstCount = 16;
 /// With more pumps, an urgent summary takes only the tree, because N summaries on every link would
 /// saturate the pumps' radios for seconds.
 inline constexpr std::size_t kMaxFloodingPumpCount = 16;
+/// The routes change after a rotation, so a path is woken several times in each kPathWakeTime.
+inline constexpr Duration kPathWakeInterval = kPathWakeTime / 3;
 /// How long the direct link to an overdue pump is tried, and how long until the next attempt. Its
 /// route may take a search of the whole mesh.
 inline constexpr Duration kDirectLinkTime = 2min;

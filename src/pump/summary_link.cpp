@@ -7,6 +7,8 @@ namespace {
 
 /// Bounds the queue while the mesh takes no segment. Timeouts repeat what is dropped.
 constexpr std::size_t kMaxLinkQueueSize = 2 * kMaxPumpCount + 32;
+/// With shorter links, the paths would keep a large part of the mesh awake, for little gain.
+constexpr std::uint32_t kMinWokenRouteCost = 16;
 
 }  // namespace
 
@@ -135,19 +137,19 @@ void SummaryLink::handle_introduction(bool is_request) {
 
 void SummaryLink::schedule_version(NodeId pump_id) {
   unlisted_ids_.insert(pump_id);
-  list_at_ = std::min(list_at_, get_time() + get_list_delay());
+  const Duration delay = is_urgent(pumps_.at(pump_id)) ? kMinVersionListDelay : get_list_delay();
+  list_at_ = std::min(list_at_, get_time() + delay);
 }
 
 void SummaryLink::schedule_summary(NodeId pump_id) {
   if (!is_selected()) return;
   const KnownPump& pump = pumps_.at(pump_id);
-  const bool is_urgent = pump.latest->summary.is_urgent && takes_urgent_summaries();
-  const bool is_eager = is_primary() || is_urgent;
+  const bool is_eager = is_primary() || is_urgent(pump);
   // The summary itself tells the peer that this pump has it.
   if (!is_eager || peer_versions_[pump_id] >= pump.get_version()) schedule_version(pump_id);
   const Instant due_at =
       std::max(get_time(), pump.forward_at) + (is_eager ? 0s : get_list_delay() + get_timeout(1));
-  if (is_urgent && pump.forward_at <= get_time()) {
+  if (is_urgent(pump) && pump.forward_at <= get_time()) {
     pushes_[pump_id] = {};  // Ahead of all others.
     return;
   }
@@ -163,6 +165,12 @@ void SummaryLink::expedite_retries() {
   for (auto& [pump_id, push] : pushes_) {
     if (push.attempt_count > 1) push = {get_time(), 1};
   }
+}
+
+void SummaryLink::wake_path() {
+  if (is_selected() && is_alive() && takes_urgent_summaries() && queue_.empty() &&
+      context_.network.get_route_cost(peer_id_) >= kMinWokenRouteCost)
+    queue_.emplace_back();  // See Packet::wakes_path().
 }
 
 Instant SummaryLink::run_timers() {
@@ -191,12 +199,16 @@ Instant SummaryLink::queue_next_push() {
       std::ranges::min_element(pushes_, {}, [](const auto& entry) { return entry.second.due_at; });
   if (next == pushes_.end()) return kNever;
   auto& [pump_id, push] = *next;
-  const Instant send_at = push.is_urgent() ? push.due_at : std::max(push.due_at, get_send_time());
+  const Instant send_at =
+      push.skips_bucket() ? push.due_at : std::max(push.due_at, get_send_time());
   if (send_at > get_time()) return send_at;
   if (peer_versions_[pump_id] == 0 && pump_id != peer_id_)
     queue_introduction(pump_id, /*is_request=*/false);
   queue_summary(pumps_.at(pump_id));
-  push.due_at = get_time() + get_list_delay() + get_timeout(push.attempt_count++);
+  const Duration timeout = get_list_delay() + get_timeout(push.attempt_count);
+  // The estimate of the round trip is for a busy path whose relays sleep.
+  const bool is_prompt = push.attempt_count++ == 0 && is_urgent(pumps_.at(pump_id));
+  push.due_at = get_time() + (is_prompt ? std::max(timeout / 4, 2 * kMinSummaryTimeout) : timeout);
   return get_time();
 }
 

@@ -57,6 +57,8 @@ class SummaryLink {
   void schedule_summary(NodeId pump_id);
   /// Skips the rest of every retransmission timeout.
   void expedite_retries();
+  /// Keeps the relays to the peer awake for kPathWakeTime, if urgent summaries will pass them.
+  void wake_path();
 
   /// Queues the segments that are due, and returns when to call again.
   Instant run_timers();
@@ -70,7 +72,7 @@ class SummaryLink {
     Instant due_at{};
     unsigned attempt_count = 0;
 
-    bool is_urgent() const { return due_at == Instant{}; }
+    bool skips_bucket() const { return due_at == Instant{}; }
   };
   struct Assembly {
     SummaryVersion version = 0;
@@ -84,6 +86,9 @@ class SummaryLink {
   bool is_primary() const { return std::max(role_, peer_role_) == LinkRole::kPrimary; }
   bool takes_urgent_summaries() const {
     return is_primary() || pumps_.size() <= kMaxFloodingPumpCount;
+  }
+  bool is_urgent(const KnownPump& pump) const {
+    return pump.latest && pump.latest->summary.is_urgent && takes_urgent_summaries();
   }
   Duration get_list_delay() const {
     return std::max(kMinVersionListDelay,

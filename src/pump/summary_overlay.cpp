@@ -113,6 +113,11 @@ void SummaryOverlay::handle_state_change() {
   run_at_ = {};
 }
 
+void SummaryOverlay::wake_paths() {
+  for (auto& [peer_id, link] : links_) link.wake_path();
+  run_at_ = {};
+}
+
 std::map<NodeId, LinkRole> SummaryOverlay::choose_links() {
   const Instant now = context_.clock.get_time();
   std::map<NodeId, std::uint32_t> costs;

@@ -34,6 +34,8 @@ class SummaryOverlay {
   void open_direct_link(NodeId pump_id);
   /// A new state often means that a partition has healed.
   void handle_state_change();
+  /// Keeps the relays of the long links awake for kPathWakeTime.
+  void wake_paths();
   void run_timers();
   Instant get_deadline() const;
 

@@ -104,8 +104,8 @@ void SummaryPublisher::refresh_table() {
   }
   constexpr auto kSilenceTime = std::chrono::floor<WallTime::duration>(kControllerSilenceTime);
   const bool has_listened =
-      snapshot_ && snapshot_->listening_since + kSilenceTime <= snapshot_->taken_at;
-  const WallTime silent_before = has_listened ? snapshot_->taken_at - kSilenceTime : WallTime{};
+      snapshot_ && snapshot_->listening_since + kSilenceTime <= snapshot_->ordered_at;
+  const WallTime silent_before = has_listened ? snapshot_->ordered_at - kSilenceTime : WallTime{};
   awaited_ids_.clear();
   for (const TableEntry& entry : table_) {
     if (!entry.is_confirmed() && entry.get_last_seen_time() >= silent_before)
@@ -255,7 +255,7 @@ void SummaryPublisher::publish_summary() {
       summary_.version + 1, version_origin_ + published_at_.time_since_epoch() / 1ms);
   summary_.digest = digest_;
   summary_.signed_at = context_.wall_clock.get_wall_time();
-  summary_.state_changed_at = snapshot_ ? snapshot_->taken_at : WallTime{};
+  summary_.state_changed_at = snapshot_ ? snapshot_->ordered_at : WallTime{};
   summary_.listening_since = snapshot_ ? snapshot_->listening_since : WallTime{};
   summary_.is_unconfirmed = context_.network.is_state_unconfirmed();
   summary_.is_urgent = std::exchange(is_result_due_, false);

@@ -33,6 +33,7 @@ class SummaryPublisher {
   std::uint64_t get_table_revision() const { return table_revision_; }
   /// Of the present state. Empty if an earlier boot stored that state and left no snapshot.
   std::optional<ContactSnapshot>& get_snapshot() { return snapshot_; }
+  bool has_published_result() const { return has_published_result_; }
   PumpStatus build_status() const;
 
   /// Takes the snapshot of an earlier boot, unless it is of another state.

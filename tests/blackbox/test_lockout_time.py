@@ -21,6 +21,18 @@ at_s = 100
 action = "rotate"
 via = { near = [0, 0], count = 1 }
 """
+STRIP_SCENARIO = """
+warmup_s = 60
+duration_s = 70
+drain_s = 10
+field = { node_count = 700, pump_count = 2, width_m = 24000, height_m = 450 }
+traffic = { reading_interval_s = 0, commands_per_s = 0 }
+event = [
+  { at_s = 10, action = "rotate", via = [1] },
+  { at_s = 35, action = "rotate", via = [1] },
+  { at_s = 60, action = "rotate", via = [1] },
+]
+"""
 KILL_EVENT = """
 [[event]]
 at_s = {}
@@ -54,3 +66,13 @@ def test_history_does_not_delay_the_answer(run_fieldmesh, tmp_path):
     (rotation,) = json.loads(run_fieldmesh("sim", path, "--json").stdout)["rotations"]
 
     assert rotation["adoption_s"]["max"] < rotation["lockout_s"] < 5
+
+
+def test_summaries_cross_a_long_strip_faster_than_its_relays_sleep(run_fieldmesh, tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text(STRIP_SCENARIO)
+
+    report = json.loads(run_fieldmesh("sim", path, "--json").stdout)
+
+    delays_s = [entry["lockout_s"] - entry["adoption_s"]["max"] for entry in report["rotations"]]
+    assert min(delays_s) < 1.65

@@ -33,7 +33,6 @@ class LockoutAnswerTest : public SummaryExchangeTest {
   /// Gives the order to the running pumps. The controller of `silent_pump_id` was last heard `age`
   /// ago, and the others confirm.
   void submit_order(std::uint32_t silent_pump_id = 0, std::chrono::seconds age = 0s) {
-    const auto order = environment.authority.sign_revocation(std::array{kThief});
     for (std::uint32_t id = 1; id <= pumps.size(); ++id) {
       if (!get_pump(id).is_running) continue;
       set_last_contact(id, id == silent_pump_id ? age : 0s);
@@ -76,6 +75,8 @@ class LockoutAnswerTest : public SummaryExchangeTest {
   }
 
   std::vector<Site> sites;
+  const decltype(environment.authority.sign_revocation({})) order =
+      environment.authority.sign_revocation(std::array{kThief});
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LockoutAnswerTest, testing::Values(1));
@@ -133,6 +134,22 @@ TEST_P(LockoutAnswerTest, StepOfTheWallClockDoesNotMakeAControllerSilent) {
   create_farm(1);
   environment.wall_origin += 1h;
   submit_order(1, 1h + 5s);
+  run_for(100s);
+  EXPECT_EQ(query_answer(), "Not yet");
+}
+
+TEST_P(LockoutAnswerTest, TimeOfTheOrderOutlastsTheDiskOfThePumpThatGotItFirst) {
+  create_farm(2);
+  get_pump(2).is_running = false;
+  submit_order();
+  run_for(100s);
+  get_pump(2).is_running = true;
+  set_last_contact(2, 100s);
+  ASSERT_TRUE(get_pump(2).revocations.add_order(order->bytes));
+  get_pump(2).exchange->handle_state_change();
+  run_for(100s);
+  EXPECT_EQ(query_answer(), "Not yet");
+  restart_pump(1, /*keeps_snapshot=*/false);
   run_for(100s);
   EXPECT_EQ(query_answer(), "Not yet");
 }

@@ -50,6 +50,21 @@ TEST_F(StateConfirmationTest, RelayMergesEntriesAndLosesNone) {
   EXPECT_TRUE(has_confirmed());  // The invalid tags beside its own have spoiled nothing.
 }
 
+TEST_F(StateConfirmationTest, LateBatchesAreMergedButALoneOneIsNotDelayed) {
+  revoke_node(NodeId{900});
+  run_for(2s);
+  path.history.clear();
+  Segment batch = make_batch(2);
+  EXPECT_FALSE(controller.transport->merge_segment(kPumpId, batch));
+  EXPECT_EQ(batch.size(), make_batch(2).size());
+  for (int count = 0; count < 5; ++count)
+    EXPECT_TRUE(controller.transport->merge_segment(kPumpId, batch));
+  run_for(100ms);
+
+  ASSERT_EQ(path.history.size(), 1U);
+  EXPECT_EQ(path.history[0].bytes.size(), kConfirmationHeaderBytes + 10 * kConfirmationEntryBytes);
+}
+
 TEST_F(StateConfirmationTest, TagOfAnotherStateOrAGuessConfirmsNothing) {
   Datagram replay = capture_batch();
   const Datagram genuine = capture_batch();

@@ -12,6 +12,8 @@ constexpr Duration kMaxConfirmationHold = 600ms;
 constexpr int kConfirmationHoldFrameTimes = 400;
 /// The hold halves at this route cost. It falls with every hop, however deep the mesh is.
 constexpr std::uint32_t kHalfHoldRouteCost = 10;
+/// After its own batch, a relay sends at most one that is not full in this many frame times.
+constexpr int kMergeFrameTimes = 50;
 constexpr std::size_t kMaxConfirmationBatchBytes =
     kMaxSegmentBytes - (kMaxSegmentBytes - kConfirmationHeaderBytes) % kConfirmationEntryBytes;
 
@@ -19,14 +21,27 @@ constexpr std::size_t kMaxConfirmationBatchBytes =
 
 void StateConfirmer::handle_state_change() {
   batch_ = start_confirmation_batch(context_.revocations.get_state().digest);
-  changed_at_ = context_.clock.get_time();
+  is_own_entry_due_ = true;
+  held_from_ = context_.clock.get_time();
+}
+
+Duration StateConfirmer::get_merge_interval() const {
+  return kMergeFrameTimes * context_.network.get_frame_time();
 }
 
 bool StateConfirmer::merge_segment(NodeId destination, Segment& segment) {
-  if (batch_.empty() || destination != context_.pump_id) return false;
-  const ByteView entries =
-      find_confirmation_entries(segment, context_.revocations.get_state().digest);
+  if (destination != context_.pump_id) return false;
+  const StateDigest& digest = context_.revocations.get_state().digest;
+  const ByteView entries = find_confirmation_entries(segment, digest);
   if (entries.empty()) return false;
+  if (batch_.empty()) {
+    const Instant now = context_.clock.get_time();
+    if (now >= held_from_ + get_merge_interval()) {
+      held_from_ = now;  // A lone late batch is not delayed.
+      return false;
+    }
+    batch_ = start_confirmation_batch(digest);
+  }
   if (batch_.size() + entries.size() < kMaxConfirmationBatchBytes) {
     Writer(batch_).write_bytes(entries);
     return true;
@@ -42,15 +57,16 @@ Instant StateConfirmer::get_deadline() const {
   const Network& network = context_.network;
   if (batch_.empty() || !network.is_reachable(context_.pump_id) || !network.has_segment_capacity())
     return kNever;
+  if (!is_own_entry_due_) return held_from_ + get_merge_interval();
   const Duration max_hold =
       kMaxConfirmationHold + kConfirmationHoldFrameTimes * network.get_frame_time();
-  return changed_at_ + max_hold * kHalfHoldRouteCost /
-                           (kHalfHoldRouteCost + network.get_route_cost(context_.pump_id));
+  return held_from_ + max_hold * kHalfHoldRouteCost /
+                          (kHalfHoldRouteCost + network.get_route_cost(context_.pump_id));
 }
 
 void StateConfirmer::run_timers() {
   if (context_.clock.get_time() < get_deadline()) return;
-  if (session_.is_open()) {
+  if (is_own_entry_due_ && session_.is_open()) {
     Writer(batch_)
         .write_node_id(context_.identity.get_id())
         .write_bytes(compute_confirmation_tag(context_.crypto, session_.get_keys(),
@@ -59,6 +75,8 @@ void StateConfirmer::run_timers() {
   if (batch_.size() > kConfirmationHeaderBytes)
     std::ignore = context_.network.send_segment(context_.pump_id, batch_, SegmentPriority::kNormal);
   batch_.clear();
+  is_own_entry_due_ = false;
+  held_from_ = context_.clock.get_time();
 }
 
 }  // namespace fieldmesh

@@ -1,5 +1,6 @@
 // Confirms each new revocation state to the pump at once, in one batch with the confirmations that
-// this controller relays. Far controllers send first, so most relays send one frame.
+// this controller relays. Far controllers send first, and batches that come too late for that are
+// merged with each other.
 //
 // Nothing is repeated: any later segment confirms the state too, and the pump asks for one.
 #pragma once
@@ -21,11 +22,15 @@ class StateConfirmer {
   Instant get_deadline() const;
 
  private:
+  Duration get_merge_interval() const;
+
   const TransportContext& context_;
   const ControllerSession& session_;
-  /// Empty unless a confirmation is due. It has room for the controller's own entry.
+  /// Empty unless a batch is held. It has room for the controller's own entry.
   Segment batch_;
-  Instant changed_at_{};
+  /// The change of the state while `is_own_entry_due_`, and then the departure of the last batch.
+  Instant held_from_{};
+  bool is_own_entry_due_ = false;
 };
 
 }  // namespace fieldmesh

@@ -105,6 +105,7 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   if (is_revoked(*packet)) return environment_.count_drop(DropReason::kRevoked);
   frame.sender.used_at = now;
   if (packet->has_backlog) links_.duty_cycle.stay_awake_for_exchange();
+  wake_path(*packet, frame.sender);
   if (++packet->hop_count >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
   const bool has_arrived = packet->destination == environment_.own_id;
   if (!has_arrived && packet->detour_source == get_short_id(environment_.own_id))
@@ -188,6 +189,14 @@ NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
   return next_hops_.choose_next_hop(packet, now, allows_longer_path);
 }
 
+void Forwarder::wake_path(const Packet& packet, Neighbor& neighbor) {
+  const Instant now = environment_.get_time();
+  if (!packet.wakes_path() || now >= recovery_ends_at_) return;
+  links_.duty_cycle.keep_awake(kPathWakeTime);
+  neighbor.awake_until =
+      std::max(neighbor.awake_until, now + kPathWakeTime - environment_.get_hop_time());
+}
+
 bool Forwarder::is_revoked(const Packet& packet) const {
   return !revocations_.may_forward_packet(packet.origin, packet.destination, environment_.own_id);
 }
@@ -251,6 +260,7 @@ void Forwarder::handle_link_change(const LinkEvent& event) {
 
 void Forwarder::handle_state_change() {
   retry_marker_.handle_state_change();
+  recovery_ends_at_ = environment_.get_time() + kRotationRecoveryTime;
   // A packet in flight stays until its result arrives, which indexes the burst.
   queue_.erase_if([this](const QueuedPacket& queued) {
     return queued.state != State::kInFlight && is_revoked(queued.packet);
@@ -413,6 +423,7 @@ void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
     const bool is_acknowledged = burst_index++ < result.acknowledged_count;
     if (is_acknowledged && queued.packet.has_backlog && neighbor != nullptr)
       links_.duty_cycle.record_exchange(*neighbor);
+    if (is_acknowledged && neighbor != nullptr) wake_path(queued.packet, *neighbor);
     queued.state = is_acknowledged ? State::kUnconfirmed : State::kReady;
     queued.query_at =
         environment_.get_time() + kConfirmationReplyTimeouts * environment_.get_reply_timeout();

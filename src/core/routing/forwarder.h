@@ -59,6 +59,8 @@ class Forwarder final : public FrameSource {
   bool track_backlog(Instant now);
   NextHop choose_next_hop(const Packet& packet, Instant now) const;
   bool is_revoked(const Packet& packet) const;
+  /// If `packet` wakes its path, this node and `neighbor`, which have exchanged it, stay awake.
+  void wake_path(const Packet& packet, Neighbor& neighbor);
   /// `packet` has come back from the detour through `sender`.
   void handle_returned_packet(Packet& packet, Neighbor& sender);
   /// Passes `packet` to its detour target, or returns it.
@@ -101,6 +103,7 @@ class Forwarder final : public FrameSource {
   int last_turn_ = 0;
   Instant backlog_started_at_{};
   Instant backlog_seen_at_{};
+  Instant recovery_ends_at_{};
   DuplicateFilter duplicates_;
 };
 

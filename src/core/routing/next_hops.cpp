@@ -14,6 +14,8 @@ constexpr int kInvertedHopWeight = 32;
 constexpr Cost kSpreadCost = kUnitCost / 4;
 /// The same for a packet with a salt, whose origin seeks another path.
 constexpr Cost kSaltedSpreadCost = kMaxAlternateCost;
+/// The wait for a sample takes about as long as this many transmissions.
+constexpr Cost kSleepingHopCost = 3 * kUnitCost;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
 constexpr int kMaxReceiptBackoffCount = 4;
@@ -92,12 +94,15 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
     return mix_bits(to_underlying(packet.origin) |
                     std::uint64_t{to_underlying(neighbors_[index].id)} << 24U | salt << 48U);
   };
+  const bool is_from_pump = routes_.find_route(packet.origin) != nullptr;
   auto best = available.find_minimum([&](NeighborIndex index) {
     const Neighbor& neighbor = neighbors_[index];
     // The retries on a weak link drain this node too.
     const int drain_cost =
         neighbor.load.drain_cost + own_cost * routes_.get_link_cost(index) / kUnitCost;
-    return routes_.get_cost_via(*route, index) +
+    // A packet between pumps keeps to the path that they have woken.
+    const bool leaves_path = is_from_pump && !neighbor.is_pump && neighbor.awake_until <= now;
+    return routes_.get_cost_via(*route, index) + (leaves_path ? kSleepingHopCost : 0) +
            (environment_.is_low_power() ? drain_cost : neighbor.load.level) +
            get_noise(index, 0) % kSpreadCost;
   });

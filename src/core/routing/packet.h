@@ -57,6 +57,8 @@ struct Packet {
   ByteBuffer<kMaxSegmentBytes> body;
 
   bool is_discardable() const { return kind == PacketKind::kDiscardable; }
+  /// A packet without a body keeps its path awake for kPathWakeTime, soon after a state change.
+  bool wakes_path() const { return body.empty(); }
   bool is_downward() const { return kind == PacketKind::kDownward; }
   NodeId get_pump_id() const { return is_downward() ? origin : destination; }
   Flow get_flow() const {
