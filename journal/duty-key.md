@@ -1,8 +1,8 @@
 # A duty key that nodes can bound
 
 **Problem.** A theft at night should not need the root key. A delegated key would revoke up to N controllers, nodes would enforce
-that bound, the root could cancel the key, and what it has revoked would stay revoked. Nothing of it is built. This entry records why the
-direct design is unsafe.
+that bound, the root could cancel the key, and what it has revoked would stay revoked. This entry records why the
+direct design is unsafe, and what was built instead.
 
 **The direct design.** An order carries the delegation (public key 32, limit 2, root signature 64), which leaves room for 10 ids in one
 head. A node counts the ids of each duty key, and refuses an order past N or after a cancellation.
@@ -21,9 +21,10 @@ union of all sets of N ids has no bound.
 | One pump countersigns each duty order | It must be reachable, and a stolen one signs both sets. |
 | Duty revocations outside the state digest: the digest has only each duty key's count, which saturates at N + 1 on a conflict or a cancellation, and each node keeps the first N ids that it has seen | Converges, and keeps the bound at each node. An id that reached the whole mesh stays revoked, except at a node that starts with an empty disk after a conflict. It needs a second id set beside the log, with its own floor and checksums. |
 
-The last row is the one to build. Two more things are needed for it. The fast path needs a token chain for each duty key, because a later
+The design starts from the last row. The fast path needs a token chain for each duty key, because a later
 token of the root's chain reveals all earlier ones; so nodes must hold the delegation, with its anchor, before the night. And a duty order
-cannot name a [final key](final-key.md), because its signer would know that key. Four bits of an order's flags are free for the signer.
+cannot name a [final key](final-key.md), because its signer would know that key.
+
 ## The design
 
 One duty key is in force at a time, with at most 25 ids. [docs/duty-key.md](../docs/duty-key.md) has the rules.
@@ -33,7 +34,7 @@ One duty key is in force at a time, with at most 25 ids. [docs/duty-key.md](../d
   closed. With only a count, two sides that have revoked different ids would share a key, and `lockout` could never say "Yes".
 - **A node refuses more than the digest covers:** every id that it has ever applied. The order that closes the key is stored as *evidence*, with a flag outside
   the signature, and revokes nobody. Without the flag, compaction changes the sequence of the log, and a restart would apply another N ids. A receiver takes a flagged
-  order only once it has the ids that make it exceed the limit. So a node with an empty disk copies its neighbour's set, which removes the exception in that row.
+  order only once it has the ids that make it exceed the limit. So a node with an empty disk copies its neighbour's set, unless two of its neighbours have conflicting sets.
 - **Duty orders are ordinary orders** with no ids and rotation count 0, whose words are read separately. The flood, the catch-up, the store and the floor needed no new case.
 - **The duty key's tokens are the last 64 indexes** of the 16-bit range, so wake frames keep their format.
 - **"No pump":** a node knows no roles of distant ids, so the delegation lists the pumps and the highest id that was issued.
@@ -44,3 +45,24 @@ One duty key is in force at a time, with at most 25 ids. [docs/duty-key.md](../d
 | After a cancellation, take duty orders only from a neighbour's catch-up | One insider then uses the cancelled key. |
 | Keep the ids in the digest after a cancellation | A node that has missed both cannot tell an order from before the cancellation from a later one. Only the root can, so it takes the ids over first. |
 | Count duty ids in the floor's buckets | No neighbour supplies a corrupt order of a cancelled key, so the node would never hold a key again. |
+
+## What the checks found
+
+- I claimed that the evidence flag keeps every id that has reached the whole mesh. Spin refuted that: a node with an empty disk between two conflicting sets fills its limit
+  from both. No rule at the node can rank the orders, because the thief signs any sequence number. So `lockout` says "Unknown" for a closed key, until the root takes over.
+- Random scenarios with a stolen key corrupted a node's delegation and its stored key together. The node then returned to the provisioned key, although it held duty orders. Such an
+  order now proves that the delegation is missing, and the node holds no key.
+- 59 of 60 such scenarios keep every promise that they keep without the key. In seed 8 the checker takes the key of epoch 0, which a corrupt node reports and retires at once, for an adopted one,
+  because with a `[history]` no node has reported it before.
+- The first model had keys, and did not finish with three nodes in 10 minutes. Secrecy needs only that equal digests imply equal refusals, which takes 550,000 states.
+
+## Cost
+
+Seconds to the last adoption on the strip of 3,000 nodes, for four orders in each of seeds 1 to 3, at f2da7f0b:
+
+| Signer | Median | Range |
+| --- | --- | --- |
+| Root | 0.72 | 0.67 to 0.78 |
+| Duty key | 0.78 | 0.71 to 1.36 |
+
+My guess for the difference, which I have not traced: the duty order's key starts only at the hand-over, and a final key also at the pumps. The image needs about 1.2 KB more RAM, 1 KB of it for the 250 ids.

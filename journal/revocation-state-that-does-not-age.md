@@ -47,3 +47,18 @@ The image's RAM grew from 132 to 173 of 176 KiB. That is the price, and it leave
 
 The search for a state of 0.1.0 stays, in `first_release_state.cpp`. Deleting it would leave a node without a key for good if
 its neighbours have compacted its corrupt order, which they now do sooner.
+
+## Against the goals
+
+Simulated seconds at f2da7f0b, for seeds 1 to 3 unless stated. No run violates a promise, except that the line's are not checked.
+
+| Goal | Method | Result |
+| --- | --- | --- |
+| A rotation in the tenth year within 1.5 s, and 1.2 times the control | `tenth_year.toml` and `strip_control.toml`, four rotations each | 0.69 to 0.85 against 0.67 to 0.78. The slowest of each seed: 1.09, 1.00 and 1.04 times. |
+| One order of 8,000 ids in 20 s | A roster of that strip with its history, plus 8,000 stopped controllers with random ids below 219,000 | 3.2 to 3.4 |
+| 25,000 missed ids within 30 s of the heal | `scenarios/tenth_year_heal.toml` | 7.8 to 8.6 |
+| 150 missed orders of 50 ids in 60 s on `oqpsk-250k` | The line of `CatchUpDeadlineTest.LineHealsInTimeAfterManyLargeOrders`, seeds 1 to 12, at 0966e152 | 21.5 to 47.5 |
+| On the air in 2 s with a full outbox and 25,000 ids | `boot_full_25000_ids` of `tests/firmware/test_costs.py` | 0.76 |
+
+At db5d50b4, before the repairs of late adoptions, one of those 12 rotations took 1.92 s: a single node missed the flood and asked late. The same runs showed that the harness
+counted the history twice in the epoch that `lockout_s` waits for, so no tenth-year run had an answer. It is now 2.5 to 3.6 s, like the control's.
