@@ -1,6 +1,7 @@
 // Images that spread while nodes fail, change their protocol version or attack.
 
 #include "faults/fault_mesh.h"
+#include "harness/random_streams.h"
 
 namespace fieldmesh::harness {
 namespace {
@@ -117,6 +118,31 @@ TEST_P(UpdateTest, LostFrozenReplyIsRequestedAgain) {
   });
   mesh.simulation.run_until(240s);
   EXPECT_EQ(count_stored_chunks(mesh, NodeId{4}), kImageChunkCount);
+}
+
+TEST_P(UpdateTest, FrozenHelloIsNotRepeatedToARevokedNode) {
+  constexpr NodeId kRevoked{2};
+  FaultScenario scenario = create_update_scenario(GetParam(), 4, 1);
+  scenario.traffic = {.reading_interval = 0s, .commands_per_s = 0};
+  FaultMesh mesh(scenario);
+  mesh.restrict_to_chain();
+  mesh.simulation.set_drop_predicate([](NodeId receiver, const Frame& frame) {
+    return (receiver <= kRevoked) != (frame.header.source <= kRevoked) &&
+           frame.header.type != FrameType::kUpdateAdvert;
+  });
+  int hello_count = 0;
+  mesh.add_frame_tap([&](NodeId /*sender*/, const Frame& frame) {
+    if (frame.header.type == FrameType::kUpdateHello && frame.header.destination == kRevoked)
+      ++hello_count;
+  });
+  ASSERT_TRUE(mesh.simulation.wait_until([&] { return hello_count > 0; }, 180s));
+  SeededEntropy entropy(create_random(scenario.seed, RandomStream::kAuthority));
+  mesh.simulation.get_node(NodeId{3}).submit_order(
+      Authority(entropy).sign_revocation(NodeIds{kRevoked}).value());
+  mesh.simulation.run_until(mesh.simulation.get_time() + 1s);
+  hello_count = 0;
+  mesh.simulation.run_until(mesh.simulation.get_time() + 10s);
+  EXPECT_EQ(hello_count, 0);
 }
 
 TEST_P(UpdateTest, NodeOfAnotherVersionFindsTheImageLongAfterwards) {

@@ -159,6 +159,11 @@ TEST_F(SettingsTest, SuccessorOverridesTheHighestRevision) {
   run_for(2min);
   deliver_changes(*pumps[1], {{"a", 2}});
   expect_applied(*pumps[1], {{"a", 2}, {"b", 1}});
+  const Disk old_disk = controller.disk;
+  deliver_changes(*pumps[1], {{"a", 3}});
+  controller.restart_node(old_disk);
+  run_for(3min);
+  expect_applied(*pumps[1], {{"a", 3}, {"b", 1}});
 }
 
 TEST_F(SettingsTest, FullSetRefusesAnotherValueAndEvictsOnlyTombstones) {

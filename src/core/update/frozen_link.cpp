@@ -122,6 +122,10 @@ Instant FrozenLink::get_handshake_deadline() const {
 }
 
 void FrozenLink::send_handshake_frame() {
+  if (!is_allowed_peer(peer_id_)) {
+    state_ = State::kIdle;
+    return pending_type_.reset();
+  }
   if (!pending_type_) {
     ++hello_count_;
     hello_budget_.consume_token(environment_.get_time());
