@@ -50,4 +50,4 @@ An independent test found a fix for both.
 | Case | Fix |
 | --- | --- |
 | The standby loses its disk, with the close, after the controller has left it without a last exchange | The controller keeps that standby's disk generation, and repeats the exchange until it completes. Another generation closes the valve. It cannot tell when the standby stopped accepting closes, so that also ends a later opening. |
-| The controller loses its disk, with the report of a standby's close, during a program's run | The owner takes a first page without an earlier session as another pump's command, so that run skips the valve. A disk that is rolled back to a time within the failover still looks like a restart. |
+| The controller loses its disk, with the report of a standby's close, during a program's run | After a first page without an earlier session, the owner cancels that run's opens, and the valve is `missed`. The first version called it `overridden`, which raises no alarm. A disk that is rolled back to a time within the failover still looks like a restart. |

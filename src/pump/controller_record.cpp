@@ -33,6 +33,7 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
       .write_u32(to_underlying(record.disk_generation))
       .write_bytes(encode_valve_observation(record.valve))
       .write_u64(record.other_pump_command_at.time_since_epoch().count())
+      .write_u64(record.disk_lost_at.time_since_epoch().count())
       .write_u8(pack_flags({record.has_session, record.is_valve_in_doubt, record.is_doubt_from_boot,
                             record.is_secondary, record.is_standby, record.has_standby_role}));
   record.clones.write_state(bytes);
@@ -56,7 +57,8 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
       .cloned_at = read_pump_time(reader),
       .disk_generation = DiskGeneration{reader.read_u32()},
       .valve = read_valve_observation(reader),
-      .other_pump_command_at = WallTime{WallTime::duration{reader.read_u64()}}};
+      .other_pump_command_at = WallTime{WallTime::duration{reader.read_u64()}},
+      .disk_lost_at = WallTime{WallTime::duration{reader.read_u64()}}};
   unpack_flags(reader.read_u8(),
                {&record.has_session, &record.is_valve_in_doubt, &record.is_doubt_from_boot,
                 &record.is_secondary, &record.is_standby, &record.has_standby_role});

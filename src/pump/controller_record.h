@@ -45,6 +45,9 @@ struct ControllerRecord {
   bool is_doubt_from_boot = false;
   /// When another pump last moved the valve, at the latest, as far as this pump has learned.
   WallTime other_pump_command_at{};
+  /// When this pump last found the controller's disk empty. Other pumps' earlier commands are
+  /// unknown, because their reports were on that disk.
+  WallTime disk_lost_at{};
 
   /// No status has arrived in this session, so it may be a SecondarySession.
   bool is_secondary = false;

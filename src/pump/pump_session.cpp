@@ -269,8 +269,7 @@ void PumpSession::record_owner_role() {
 void PumpSession::handle_page(const InventoryPage& page, const ClockSample& clock) {
   if (!page.has_earlier_session && page.number > record_->readings.request.page_number &&
       record_->readings.last_ordered != MessageId{}) {
-    // The controller has lost its disk, and with it any report of another pump's command.
-    record_->other_pump_command_at = context_.wall_clock.get_wall_time();
+    record_->disk_lost_at = context_.wall_clock.get_wall_time();
   }
   receiver_->handle_page(page, clock);
   const RangeRequest& request = record_->readings.request;

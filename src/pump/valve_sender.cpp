@@ -113,7 +113,7 @@ bool ValveSender::fail_queued_commands() {
 }
 
 void ValveSender::handle_status(const ValveStatus& status, Instant asked_at,
-                                WallTime other_pump_command_at) {
+                                const ControllerRecord& record) {
   if (std::exchange(clock_boot_, status.version.boot) != status.version.boot)
     controller_clock_ = {};
   controller_clock_.add_sample(status.time, context_.clock.get_time());
@@ -136,7 +136,7 @@ void ValveSender::handle_status(const ValveStatus& status, Instant asked_at,
     const auto next = queue_.erase(find_next_command(), find_next_command());  // Now mutable.
     const bool needs_version = next->is_open() || next->valve.if_version;
     if (!needs_version || next->expected_version || asked_at < next->accepted_at) return;
-    const ValveOutcome outcome = bind_command(*next, status, asked_at, other_pump_command_at);
+    const ValveOutcome outcome = bind_command(*next, status, asked_at, record);
     if (outcome == ValveOutcome::kNone) return;
     stage_outcome(*next, outcome);
     queue_.erase(next);
@@ -193,9 +193,11 @@ bool ValveSender::awaits_earlier_reports(const QueuedCommand& command,
 }
 
 ValveOutcome ValveSender::bind_command(QueuedCommand& command, const ValveStatus& status,
-                                       Instant asked_at, WallTime other_pump_command_at) {
-  if (command.no_other_pump_since && other_pump_command_at >= *command.no_other_pump_since)
-    return ValveOutcome::kPrecedesOtherPump;
+                                       Instant asked_at, const ControllerRecord& record) {
+  if (const auto since = command.no_other_pump_since) {
+    if (record.other_pump_command_at >= *since) return ValveOutcome::kPrecedesOtherPump;
+    if (record.disk_lost_at >= *since) return ValveOutcome::kPrecedesBoot;
+  }
   const ValveVersion version = command.valve.if_version.value_or(status.version);
   if (!is_version_match(command.valve.action, version, status.version))
     return ValveOutcome::kVersionConflict;

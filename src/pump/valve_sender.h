@@ -6,6 +6,7 @@
 
 #include "core/valve/valve_segment.h"
 #include "pump/clock_bound.h"
+#include "pump/controller_record.h"
 #include "pump/group_commit.h"
 #include "pump/pump_context.h"
 
@@ -41,9 +42,9 @@ class ValveSender {
   /// No status will arrive. Returns true if a command may have run without the pump's knowledge.
   [[nodiscard]] bool fail_queued_commands();
 
-  /// `asked_at` is when the request was sent that `status` answers. `other_pump_command_at` is
-  /// as in ControllerRecord, and includes the barrier of `status`.
-  void handle_status(const ValveStatus& status, Instant asked_at, WallTime other_pump_command_at);
+  /// `asked_at` is when the request was sent that `status` answers. `record` already includes
+  /// the barrier of `status`.
+  void handle_status(const ValveStatus& status, Instant asked_at, const ControllerRecord& record);
   /// Takes a report for which is_applied(). A command that is under way still waits for its status,
   /// so that its outcome and the valve's position change together.
   void handle_report(const ValveReport& report);
@@ -112,7 +113,7 @@ class ValveSender {
   /// Binds an unsent command to the version of `status`, which is newer than its acceptance.
   /// Returns the outcome that ends it instead, or kNone.
   ValveOutcome bind_command(QueuedCommand& command, const ValveStatus& status, Instant asked_at,
-                            WallTime other_pump_command_at);
+                            const ControllerRecord& record);
   /// Stages QueuedCommand::reported_outcome instead, if there is one.
   void stage_outcome(const QueuedCommand& command, ValveOutcome outcome);
 

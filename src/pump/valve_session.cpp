@@ -67,6 +67,7 @@ void ValveSession::handle_contact() {
   WallTime& other_pump_command_at = record_->other_pump_command_at;
   // A clock that was ahead must not cancel opens until it is reached again.
   other_pump_command_at = std::min(other_pump_command_at, now);
+  record_->disk_lost_at = std::min(record_->disk_lost_at, now);
   for (const auto& [report, logged_at] : writes_.take_valve_reports(controller_)) {
     if (report.outcome == ValveOutcome::kApplied && is_other_pumps_report(report))
       other_pump_command_at = std::max(other_pump_command_at, logged_at);
@@ -117,7 +118,7 @@ void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counte
     if (record_->is_valve_in_doubt && result.outcome == ValveOutcome::kApplied)
       writes_.stage_valve_outcome(controller_, result.command_id, result.outcome);
   }
-  sender_.handle_status(status, *asked_at, record_->other_pump_command_at);
+  sender_.handle_status(status, *asked_at, *record_);
   observe_valve(status, state);
   next_query_at_ = std::max(next_query_at_, now + kMinQueryInterval);
 }

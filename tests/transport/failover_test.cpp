@@ -298,7 +298,8 @@ TEST_F(FailoverTest, ProgramDoesNotOpenAfterALostDiskThatMayHoldAStandbysClose) 
   close_at_standby();
   replace_disk(controller);
   run_for(1min);
-  EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
+  // A program reports kPrecedesOtherPump as an operator's close, which raises no alarm.
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesBoot);
   EXPECT_EQ(controller.valve_open_count, 0U);
   EXPECT_EQ(run_program_open(environment.get_wall_time()), ValveOutcome::kApplied);
 }
