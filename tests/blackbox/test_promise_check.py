@@ -220,6 +220,7 @@ OUTCOME = dict(t=199, event="valve_outcome", node=1, controller=2, command="2/a"
 VALVE_HISTORY = [OPEN, OPENING, OPEN_REPORT, CLOSE, CLOSED, CLOSE_REPORT, FINAL_REPORT, OUTCOME]
 INBOX_ENTRY = dict(t=21, event="valve_run", node=2, message_id="a")
 UNANSWERED = dict(t=50, event="valve_request", node=1, controller=2, action="close", request_id="e")
+STANDBY_REFUSAL = create_request(50, "open", "e", node=4, reason="standby_only")
 OWN_REVOCATION = [REVOKE | {"nodes": [2]}, dict(t=25, event="revocation", node=2, revoked=[2])]
 CLOSED_BY = [create_report(33, OPEN, "applied", closed_by=name) for name in ("restart", "failsafe")]
 PUMP_START = RESTART | dict(t=31, disk="keep")
@@ -281,6 +282,9 @@ LOST_CONTROLLER_DISK = [RESTART | dict(t=35, nodes=[2]), *RERUN, LATER_CLOSE]
         ([FINAL_REPORT], [MOVE | {"t": 40}, FINAL_REPORT | {"position": "unknown"}], set()),
         ([], [CLOSE | dict(t=50, command="2/e")], {"request_id"}),
         ([], [create_request(50, "close", "e", reason="outbox_full")], {"traffic_flows"}),
+        ([], [STANDBY_REFUSAL], set()),
+        ([], [STANDBY_REFUSAL | {"node": 1}], {"traffic_flows"}),
+        ([], [STANDBY_REFUSAL | {"action": "close"}], {"traffic_flows"}),
         ([], [UNANSWERED], {"availability"}),
     ],
 )
@@ -324,6 +328,7 @@ READER = dict(t=199, event="cursor_reader", node=1, has_boot=True, messages=[0])
         ([], [RESTART, create_coverage("unverified", is_final=True)], {"R5", "loss_reported"}),
         ([], [RESTART, create_coverage("missing", is_final=True, alarm="readings_lost")], {"R5"}),
         ([ACK], [ACK | {"receiver": 1}, MOVE, DELIVER | dict(t=15, node=4)], {"reading_copied"}),
+        ([ACK, DELIVER], [ACK | {"receiver": 4}, STANDBY_DELIVER, DELIVER | {"t": 15}], set()),
         (
             [],
             [RESTART | {"nodes": [3]}, READING_TO_THIEF | dict(node=4, t=4), UNVERIFIED_ALARM],

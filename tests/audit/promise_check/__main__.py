@@ -11,6 +11,7 @@ from pathlib import Path
 
 from capacity_fault_run import CapacityFaultRun
 from disk_fault_run import DiskFaultRun
+from failover_fault_run import FailoverFaultRun
 from header_fault_run import HeaderFaultRun
 from history import Event, History, read_events
 from history_checks import check_history
@@ -31,6 +32,7 @@ FAULT_RUNS = {
     "orders": (OrderFaultRun, 2),
     "capacity": (CapacityFaultRun, 2),
     "pumps": (PumpFaultRun, 2),
+    "failover": (FailoverFaultRun, 4),
 }
 HEADER_RUN_NODE_COUNT = 7
 # The default node count, and the duration in seconds.

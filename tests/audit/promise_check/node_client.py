@@ -19,6 +19,9 @@ from history import Event
 
 MESSAGE_NUMBER_BYTES = 4
 PAYLOAD_BYTES = 200
+# The layout of an order: docs/credentials.md.
+ROTATION_COUNT_END = 4
+SIGNATURE_BYTES = 64
 RETRIED_COMMAND_COUNT = 50
 POLL_INTERVAL_S = 0.05
 DELIVERY_EVENTS = {"application": "deliver", "unordered": "deliver_unordered"}
@@ -159,9 +162,11 @@ class NodeClient:
         for method, fields, message_id in self.stored_commands:
             self.write_request(method, partial(handle_result, message_id), **fields)
 
-    def submit_altered_order(self, order: bytes) -> None:
-        """Submits `order` with a higher rotation count and the original signature."""
-        altered = order[:3] + bytes([order[3] + 1]) + order[4:]
+    def submit_altered_order(self, order: bytes, is_duty_order: bool) -> None:
+        """Submits `order` with another rotation count, or a duty order with another last id."""
+        index = -SIGNATURE_BYTES - 1 if is_duty_order else ROTATION_COUNT_END - 1
+        altered = bytearray(order)
+        altered[index] += 1
 
         def handle_result(result: Event) -> None:
             self.record_event("altered_order", code=result.get("error", {}).get("code"))

@@ -26,6 +26,8 @@ SPACING_M = 130
 # A link spans one step of the lattice and rarely two, so the way around a block has 14 hops.
 LATTICE_SPACING_M = 180
 BLOCK_STEP_COUNT = 4
+DUTY_KEY_LIMIT = 25
+PASSPHRASE_VARIABLES = ("FIELDMESH_PASSPHRASE", "FIELDMESH_DUTY_PASSPHRASE")
 
 Positions = dict[int, tuple[float, float]]
 
@@ -121,7 +123,7 @@ class ProcessMesh:
             program,
             *map(str, arguments),
             cwd=self.directory,
-            env={"FIELDMESH_PASSPHRASE": "passphrase of the promise check"},
+            env=dict.fromkeys(PASSPHRASE_VARIABLES, "passphrase of the promise check"),
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
         )
@@ -302,6 +304,22 @@ class ProcessMesh:
         order = await self.run_command(*arguments)
         return await self.hand_over_order(order, via, action=arguments[0], nodes=revoked)
 
+    async def delegate_duty_key(self, via: int) -> None:
+        arguments = "delegate", "--yes", "duty.key", "--limit", DUTY_KEY_LIMIT
+        order = await self.run_command("authority", *arguments)
+        await self.hand_over_order(order, via, action="delegate", nodes=[])
+
+    async def submit_duty_order(self, revoked: list[int], via: int) -> None:
+        order = await self.run_command("revoke", "--yes", "--duty-key", "duty.key", *revoked)
+        await self.hand_over_order(order, via, action="revoke", nodes=revoked, duty_key=True)
+
+    async def take_over_duty_orders(self, revoked: list[int], pump: int) -> None:
+        """`revoked` are the ids that `pump` has from the duty key, and the root has not signed."""
+        orders = await self.run_command("orders", "--socket", self.get_data_directory(pump))
+        (self.directory / "orders.json").write_text(orders)
+        order = await self.run_command("authority", "take-over", "--yes", "--orders", "orders.json")
+        await self.hand_over_order(order, pump, action="take_over", nodes=revoked)
+
     async def move_controllers(self, controllers: list[int], pump: int, via: int) -> None:
         order = await self.run_command("move", "--yes", "--to", pump, *controllers)
         await self.hand_over_move(order, controllers, pump, via)
@@ -341,7 +359,8 @@ class ProcessMesh:
 
     async def hand_over_order(self, order: str, via: int, **fault: Any) -> list[int]:
         """Returns the neighbours of `via` that confirmed the order."""
-        self.clients[via].submit_altered_order(base64.b64decode(order.partition(":")[2]))
+        order_bytes = base64.b64decode(order.partition(":")[2])
+        self.clients[via].submit_altered_order(order_bytes, is_duty_order="duty_key" in fault)
         request_s = self.recorder.record_event("fault", via=[via], **fault)["t"]
         try:
             output = await self.run_command(

@@ -56,7 +56,13 @@ def check_loss_counts(safety: SafetyChecker) -> Iterator[Violation]:
 
 def check_copies(history: History) -> Iterator[Violation]:
     """A reading that was acknowledged before a move goes to no second pump without a cause."""
-    acks = {ack["message"]: ack for ack in history.by_type["ack"] if "receiver" in ack}
+    # A standby's acknowledgement leaves the reading due at the owner.
+    standby_copies = {(copy["message"], copy["node"]) for copy in history.by_type["standby_copy"]}
+    acks = {
+        ack["message"]: ack
+        for ack in history.by_type["ack"]
+        if "receiver" in ack and (ack["message"], ack["receiver"]) not in standby_copies
+    }
     for delivery in history.by_type["deliver"]:
         ack = acks.get(delivery["message"])
         if (

@@ -23,6 +23,7 @@ class SafetyChecker:
         self.signed_ids: set[int] = set()
         self.rotation_count = 0
         self.table_version = 0
+        self.duty_increment = 0
         self.key_holders: dict[str, set[int]] = defaultdict(set)
         self.key_revocations: dict[str, set[int]] = {}
 
@@ -53,14 +54,18 @@ class SafetyChecker:
 
     def get_signed_epoch(self) -> int:
         """The epoch of all signed orders together, as docs/credentials.md defines it."""
-        return len(self.signed_ids) + self.rotation_count + max(0, 4 * self.table_version - 3)
+        table_increment = max(0, 4 * self.table_version - 3)
+        return len(self.signed_ids) + self.rotation_count + table_increment + self.duty_increment
 
     def apply_fault(self, fault: Event) -> None:
         self.rotation_count += fault["action"] == "rotate"
         self.table_version += "pump_id" in fault
+        self.duty_increment += fault["action"] == "delegate"
         for node in fault["nodes"]:
             if fault["action"] == "revoke":
                 self.signed_ids.add(node)
+            elif fault["action"] == "take_over":
+                self.duty_increment += 1  # The id now counts for both keys.
             elif fault["action"] == "fill_inbox":
                 self.disks[node].first_unread_index = len(self.disks[node].inbox)
             elif fault["action"] == "free_inbox":

@@ -69,7 +69,10 @@ def check_run_count(history: History, valve: Valve, opening: Opening) -> Iterato
         for retry in valve.requests
         if retry not in opening.attempts
     )
-    duplicate_count = sum(report["state"] == "duplicate" for report in denials)
+    duplicate_count = sum(
+        report["state"] == "duplicate" and valve.commands[report["command"]].request is None
+        for report in denials
+    )
     if len(runs) + len(denials) > len(opening.attempts) + min(unanswered_count, duplicate_count):
         yield Violation("V3", f"it ran despite {denials}", sample)
 

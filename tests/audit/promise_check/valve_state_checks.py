@@ -271,10 +271,13 @@ def check_valve_requests(history: History) -> Iterator[Violation]:
 def may_refuse_request(history: History, request: Event) -> bool:
     refusal = request | {"destination": request["controller"], "kind": "command"}
     is_stolen = not history.final.stolen.isdisjoint((request["node"], request["controller"]))
+    is_for_other_pump = request["reason"] == "invalid_destination" or (
+        request["reason"] == "standby_only" and request["action"] == "open"
+    )
     return (
         is_stolen
         or request["reason"] == "version_conflict"
-        or (request["reason"] == "invalid_destination" and is_misdirected(history, request))
+        or (is_for_other_pump and is_misdirected(history, request))
         or may_refuse(history, refusal)
     )
 
