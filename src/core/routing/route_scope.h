@@ -32,7 +32,9 @@ struct RouteScope {
   /// The beacons that will still retract the route once it is out of scope.
   std::uint8_t retraction_count = 0;
   /// No beacon has announced the search since it was extended considerably.
-  bool has_new_search = false;
+  bool has_new_search : 1 = false;
+  /// The route was close when it was last lost, so it returns without a search.
+  bool was_close : 1 = false;
   bool is_keep_request_due = false;
   /// Other nodes use the route, or have asked for it.
   CoarseInstant demanded_until{};

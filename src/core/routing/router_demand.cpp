@@ -112,6 +112,7 @@ void Router::update_scope(Route& route) {
   const bool was_close = scope.proximity == Proximity::kClose;
   update_proximities(table_);
   maintain_at_ = {};
+  scope.was_close = was_close;
   if (route.is_reachable()) {
     if (now < scope.searched_until) {
       record_demand(route);
@@ -138,7 +139,7 @@ void Router::maintain_required_routes(Instant now) {
       if (is_home || !is_limited) continue;
       if (now - scope.keep_requested_at >= kKeepRequestInterval) handle_keep_request(route);
       maintain_at_ = std::min(maintain_at_, now + kKeepRequestInterval / 4);
-    } else if (is_limited) {
+    } else if (is_limited && !(scope.was_close && route.is_withdrawn())) {
       if (scope.search_starts_at == CoarseInstant{})
         scope.search_starts_at = to_coarse_instant(now);
       maintain_at_ = std::min(maintain_at_, now + kKeepRequestInterval);

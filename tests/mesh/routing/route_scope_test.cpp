@@ -85,6 +85,16 @@ TEST_F(RouteScopeTest, SearchesDisplaceNoAdvertisedRouteAndTheirOverflowIsCounte
   EXPECT_EQ(relay.get_drop_count(DropReason::kRouteTableFull), kLandmarkCount + kNearPumpCount);
 }
 
+TEST_F(RouteScopeTest, LostClosePumpIsSearchedFor) {
+  advertise_route(parent, relay, kParentRank, kInfiniteCost);
+  EXPECT_GT(collect_adverts(90s).at(kMeshPumpId).search_seconds, 0);
+}
+
+TEST_F(RouteScopeTest, WithdrawnClosePumpIsNotSearchedFor) {
+  advertise_route(parent, relay, 0, kInfiniteCost);
+  EXPECT_EQ(collect_adverts(90s).at(kMeshPumpId).search_seconds, 0);
+}
+
 TEST(RouteAdvertDetail, SurvivesTheCodec) {
   const RouteAdverts adverts(std::array{
       RouteAdvert{.pump_id = kFarPumpId, .cost = 1, .boot_tag = BootTag{7}, .is_in_use = true},
