@@ -38,7 +38,7 @@ I then blamed the tail on a controller's own packets for the dead pump filling i
 
 **Overload.** With 2,000 nodes that offer each of two pumps 830 readings a second for 150 s, 8 controllers failed over. After 5 minutes without both pumps at 111 a second each, 24 did. Both runs preceded the last row.
 
-## Not solved: the current without any pump
+## The current without any pump
 
-With all 8 pumps of 2,000 nodes off for 10 minutes, the median current is 0.31 mA without standbys and 0.40 mA with them; the target is 0.15 mA. Controllers send hellos along the lingering routes to their dead standbys, which also makes those routes active.
-Most of the rest is the collapse of the routes: in 500 nodes, 0.44 mA over the first 100 s, and still 12,000 route requests between 200 and 290 s. Beacons every 8 s alone would cost about 0.14 mA. So the target needs a cheap way to withdraw a dead pump, and slower beacons without a route.
+With all 8 pumps of 2,000 nodes off for 10 minutes, the median current was 0.31 mA without standbys and 0.40 mA with them. Most of it was the collapse of the routes,
+which a [withdrawal](route-withdrawal.md) now shortens.

@@ -79,9 +79,34 @@ within the spread of seeds. A cold start takes up to 170 requests. When all 8 pu
 **Random scenarios.** Of 300 from seed 9,100,000, with the new attacks and no exemption for insiders, five have late messages: 9100090 (a yard), 9100206, 9100241 and 9100297 (strips), all with thieves, and 9100140. None
 adopts late. They were not traced. Seed 1513 stays late with salts, flags and bypasses switched off; see [the strips](late-messages-on-strips.md).
 
+## A sinkhole beside a failed pump
+
+A copy of the district in its tenth year, with 4,000 nodes, 4 pumps and two sinkholes 500 m from a pump, had 1,195 violations. Each thief was harmless until another pump died. A trace of
+every check and route change showed four mechanisms:
+
+- The baseline of a lost route expired after 24 s. The thief then revived the dead pump's route, whose 400 check requests a second used up the relays' budgets for all pumps.
+- A neighbour had one check at a time, and an unconfirmed verdict concerned one pump. So the check of the dead pump shielded the thief's lie about the living one.
+- Two hops from the pump a false advert is plausible, and the saturated channel paused all other checks.
+- A node sent every request to its cheapest advertiser, which was the thief.
+
+The table counts the messages of the two living pumps that took over 30 s, among 1,500 nodes with three pumps. Each row includes those above it.
+
+| Change | Seeds | Late messages |
+| --- | --- | --- |
+| [Withdrawals](route-withdrawal.md) | 1 to 3 | 11, 120, 262; several never arrived |
+| A withdrawn route keeps its baseline and is verified on its return; a false advert makes its sender verify its other routes, and stays distrusted while checks fail | 1 to 4 | 2, 12, 33, 3 |
+| Near the pump, a fallen rank is verified and checks do not pause | 1 to 4 | 0, 0, 0, 10; the slowest 56 s |
+| Requests alternate between advertisers; a restarted node compares sequence numbers | 4 to 6 | 1, 0, 0; the slowest 31 s |
+
+The copy of 4,000 nodes then had no violation, and no message of a living pump took over 30 s (seed 1). Its `pump_refill` violations had been right: the listed ones named a living pump that
+was cut off, not the dead one. `sinkholes_10` has a p99 of 1.0 s and a maximum of 18 s (seed 1). In a quiet field of 1,500 nodes at 15% loss, 39 checks in 100 s were 0.5% of the packet hops.
+
+**What failed on the way.** A query after each refusal made a loop of update, check and refusal: 11,000 requests in 30 s on a strip. In a yard every node is near the pump, so the rules for that area are off in dense layouts.
+The yard of seed 21738 also showed an older defect. Congestion inflates a baseline, every true advert is then implausible, and every check of one is refused, so a node stayed without a route for over a minute.
+A refusal now accepts the cost if the node has no route, or if the comparison is refused too. A thief that forges refusals gains from that.
+
 ## Not solved
 
 - A relay that poses as congested, when every other path leads back through its neighbour. Only a retraction would reveal the long way round, and in a real overload every relay of a chain would retract.
 - The relays before a selective dropper sample the same packets, so some distrust an honest next hop for a few minutes. A notice from the relay that has rerouted would prevent that, but a thief could send it too.
-- A sinkhole that also forges link acknowledgements two hops from a pump, at 15% loss. Its route updates rarely arrive and the relays around it refuse checks, so some of its neighbours take over a minute to distrust it.
 - Eight selective droppers beside one pump make a few readings take 30 to 50 s each time that a salt or verdict expires.

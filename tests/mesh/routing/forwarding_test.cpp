@@ -64,9 +64,9 @@ class ForwardingTest : public testing::Test {
       return header.source == id && header.type == FrameType::kPacket;
     };
   }
-  void expect_command_delivery(NodeDevice& leaf) {
+  void expect_command_delivery(NodeDevice& leaf, Duration timeout = 2s) {
     send_message(pump, leaf);
-    EXPECT_TRUE(run_until_stored(leaf, 2, 2s));
+    EXPECT_TRUE(run_until_stored(leaf, 2, timeout));
   }
 
   TestMesh mesh;
@@ -145,7 +145,8 @@ TEST_F(ForwardingTest, PumpSearchesForAPathThatANewNeighborHasRemoved) {
   // It takes the revoked relay's index in the pump's neighbour table.
   mesh.connect_devices(add_chain(pump, 1).id, downstream.id);
   mesh.run_for(10s);
-  expect_command_delivery(leaf);
+  // A retry could arrive over a bypass, without the search.
+  expect_command_delivery(leaf, kMinRetransmitTimeout / 2);
 }
 
 TEST_F(ForwardingTest, CommandPassesARevokedRelayBeyondTheFirstSearchRadius) {
