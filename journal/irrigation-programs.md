@@ -64,3 +64,9 @@ dated in the future and has opened nothing is now deleted. A host that starts in
 
 `pytest -s tests/blackbox/benchmark_irrigation.py -k kills` runs three steps on 3 pumps and 120 controllers, with 10% loss and a limit of 8. It kills an open controller, the busiest relay and a pump.
 The controllers' logs showed at most 7 valves open on each pump and none outside its batch; 119 were `watered` and the killed one `partial`. The export's 121 rows matched the logs.
+
+## Why a watering ended
+
+The export first read the reason from the stored commands. It called a standby's close a fail-safe, because the pump stamps any opening that has ended
+unseen as abandoned. It called a valve running whose close was on a lost disk. Now the report that follows the open's in the controller's own log gives the
+reason, if no message between them is missing, and only the live daemon can say that a valve is running. Anything else is `unknown`.

@@ -40,9 +40,26 @@ All on a strip of 1,000 nodes and 40 hops, with one pump, unless stated. The sim
 | The same after a restart | The node took an advert from a neighbour with a stale session for a hint, and answered on the dead link. | An advert always leads to the frozen session. |
 | A stalled node ignored the offer of its returned source for a minute | The round robin gave the turn to a neighbour that had nothing. | A stalled fetch prefers candidates. |
 | A yard of 150 nodes had no complete image after 900 s | The pace followed the contention time, which is nine times as long there. | It follows a quarter of that: 356 s and 185 mC, with a reading p99 of 0.26 s. |
+| A node of another version had no image for up to an hour | One reply to its frozen hello was lost. | The hello is sent up to 3 times. |
+| 2% of random scenarios sent a hello to a revoked node | That retry did not check the revocations again. | Each handshake frame does. |
 
 The drain test first passed no limit, because a thief among eight neighbours asks each too rarely to use up its budget. With one neighbour, the
 victim falls from over 2,000 frames in 300 s to under 300.
+
+## The tail of the charge
+
+Without readings, a node's charge above its baseline is that of the update alone. On 1,000 nodes it is 63 mC for a node that serves nobody, and
+about 45 mC more for each client. Of the nodes, 29% served none, 37% one, 32% two and 2.5% three. The highest charges had a client behind a weak link.
+
+| 2,000 nodes without readings, seed 1 | Last node | Charge: mean, p99, most |
+| --- | --- | --- |
+| An urgent client stays for the whole image | 201 s | 113, 192, 226 mC |
+| It looks for another source after 24 requests (chosen) | 202 s | 114, 181, 238 mC |
+| The same design at af1e059c, after changes of the medium access | 210 s | 115, 186, 245 mC |
+| There, a client behind a weak link counts as two | 196 s | 113, 177, 250 mC |
+
+The last row is `updates-weak-links.patch`. On 1,000 nodes with 30% loss, it raised the mean from 136 to 143 mC and the time from 267 to 281 s, and it
+lowered only the p99, from 223 to 211 mC. No variant lowers the maximum, which differs by 20 mC between runs.
 
 ## Results
 
