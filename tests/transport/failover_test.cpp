@@ -419,6 +419,23 @@ TEST_F(FailoverTest, ValveStaysOpenWhenAStandbyLosesItsDiskAfterTheReturn) {
   EXPECT_TRUE(controller.is_valve_open);
 }
 
+TEST_F(FailoverTest, RefillOfEarlierReadingsDoesNotEndAnOpeningFromAfterTheRestore) {
+  send_readings(2);
+  const Disk backup = pump.disk;
+  deliver_readings(100);
+  path.unreachable_ids = {kPumpId};
+  controller.send_messages(300);
+  send_readings(3);
+  pump.restart_node(backup);
+  pump.transport->handle_restore();
+  ASSERT_TRUE(pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 10h, 5min}));
+  path.unreachable_ids = {};
+  run_for(5min);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 405));
+  EXPECT_EQ(controller.valve_open_count, 1U);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
 TEST_F(FailoverTest, StandbyDoesNotShowClosedAfterTheOwnerHasOpenedTheValve) {
   path.unreachable_ids = {kPumpId};
   send_readings(3);

@@ -130,8 +130,9 @@ bool Outbox::apply_request(NodeId pump_id, const RangeRequest& request) {
   }
   if (pump_id != get_pump_id()) return true;  // A former pump gets only its own messages.
   pump_position_ = position.sequence;
-  is_refilling_ = request.expects_message() && position.sequence < first_queued &&
-                  ledger_.find_interval(position.sequence).get_holder() == Holder(pump_id);
+  const bool is_refill = request.expects_message() && position.sequence < first_queued &&
+                         ledger_.find_interval(position.sequence).get_holder() == Holder(pump_id);
+  refill_end_ = is_refill ? std::min(request.end, first_queued) : SequenceNumber{};
   if (ledger_.empty()) ledger_.assign_range({}, kNoEnd, Holder(pump_id));
   // Queued messages are assigned in advance, so that their receipts cause no write of the ledger.
   ledger_.assign_range(request.begin,
@@ -162,7 +163,7 @@ bool Outbox::settle_messages(NodeId pump_id, const RangeRequest& request) {
 void Outbox::rewind_pump(NodeId pump_id, SequenceNumber sequence, bool is_rollback) {
   if (pump_id != get_pump_id()) return;
   pump_position_ = sequence;
-  is_refilling_ = is_rollback;
+  refill_end_ = is_rollback ? get_range().first_queued : SequenceNumber{};
 }
 
 void Outbox::fail_queued_messages() {

@@ -42,8 +42,8 @@ class Outbox {
   void rewind_pump(NodeId pump_id, SequenceNumber sequence, bool is_rollback);
   /// The current pump needs no message before this one.
   SequenceNumber get_pump_position() const { return pump_position_; }
-  /// True while the current pump lacks messages that it has acknowledged.
-  bool is_refilling() const { return is_refilling_; }
+  /// The end of the acknowledged messages that the current pump is fetching again, or 0.
+  SequenceNumber get_refill_end() const { return refill_end_; }
   /// True, once, if a corrupt message of a former pump has failed. Only that pump can count it.
   [[nodiscard]] bool take_foreign_failure() { return std::exchange(has_foreign_failure_, false); }
   void fail_queued_messages();
@@ -97,7 +97,7 @@ class Outbox {
   SeriesHistory history_{store_, ledger_};
   NodeId standby_id_ = kNoNode;
   SequenceNumber pump_position_{};
-  bool is_refilling_ = false;
+  SequenceNumber refill_end_{};
   bool has_foreign_failure_ = false;
   Uptime last_append_time_{};
   /// The first message that was appended at `last_append_time_`.

@@ -102,9 +102,7 @@ void Valve::run_timers() {
   log_.run_timers();
 }
 
-bool Valve::has_pump_lost_disk() const {
-  return outbox_.is_refilling() && store_.get_outbox_range().first_queued > first_queued_at_open_;
-}
+bool Valve::has_pump_lost_disk() const { return outbox_.get_refill_end() > first_queued_at_open_; }
 
 void Valve::end_elapsed_opening() {
   if (close_at_ && context_.clock.get_time() >= *close_at_) end_opening(ValveOutcome::kElapsed);
