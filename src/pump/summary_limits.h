@@ -61,9 +61,15 @@ inline constexpr Duration kVersionListDelayPerPump = 60ms;
 /// That is about a tenth of what a path carries.
 inline constexpr int kLinkSegmentFrameTimes = 40;
 inline constexpr int kLinkBurstCount = 16;
-/// With more pumps, an urgent summary takes only the tree, because N summaries on every link would
-/// saturate the pumps' radios for seconds.
+/// A summary that is sent again, or over a backup link, counts as this many more segments. Its
+/// first copy is usually only late, because of a congestion that the second would add to.
+inline constexpr int kRepairSegmentCount = 6;
+/// With more pumps, an urgent summary takes only the tree and the links to this many nearest pumps.
+/// The long backup links all end at the pumps of the lowest ids, whose radios they would saturate.
 inline constexpr std::size_t kMaxFloodingPumpCount = 16;
+inline constexpr int kUrgentNeighborCount = 6;
+/// A relay with a backlog no longer avoids a failing link, so urgent summaries are this far apart.
+inline constexpr int kUrgentSummaryFrameTimes = 15;
 /// The routes change after a rotation, so a path is woken several times in each kPathWakeTime.
 inline constexpr Duration kPathWakeInterval = kPathWakeTime / 3;
 /// How long the direct link to an overdue pump is tried, and how long until the next attempt. Its

@@ -58,6 +58,15 @@ Duration SummaryLink::get_timeout(unsigned attempt_count) const {
   return round_trip + compute_backoff(kMinSummaryTimeout, attempt_count, kMaxSummaryTimeout);
 }
 
+bool SummaryLink::takes_urgent_summaries() const {
+  if (is_primary() || pumps_.size() <= kMaxFloodingPumpCount) return true;
+  const Network& network = context_.network;
+  const std::uint32_t cost = network.get_route_cost(peer_id_);
+  return cost > 0 && std::ranges::count_if(network.list_reachable_pumps(), [&](NodeId id) {
+                       return network.get_route_cost(id) < cost;
+                     }) < kUrgentNeighborCount;
+}
+
 bool SummaryLink::prepare_codec() {
   if (const auto peer = pumps_.find(peer_id_); !codec_ && peer != pumps_.end()) {
     codec_ = SummaryCodec::create_codec(context_.crypto, context_.identity,
@@ -199,12 +208,14 @@ Instant SummaryLink::queue_next_push() {
       std::ranges::min_element(pushes_, {}, [](const auto& entry) { return entry.second.due_at; });
   if (next == pushes_.end()) return kNever;
   auto& [pump_id, push] = *next;
-  const Instant send_at =
-      push.skips_bucket() ? push.due_at : std::max(push.due_at, get_send_time());
+  const Instant send_at = push.skips_bucket() ? urgent_at_ : std::max(push.due_at, get_send_time());
   if (send_at > get_time()) return send_at;
   if (peer_versions_[pump_id] == 0 && pump_id != peer_id_)
     queue_introduction(pump_id, /*is_request=*/false);
   queue_summary(pumps_.at(pump_id));
+  urgent_at_ = get_time() + kUrgentSummaryFrameTimes * context_.network.get_frame_time();
+  if (push.attempt_count > 0 || !(is_primary() || push.skips_bucket()))
+    consume_tokens(kRepairSegmentCount);
   const Duration timeout = get_list_delay() + get_timeout(push.attempt_count);
   // The estimate of the round trip is for a busy path whose relays sleep.
   const bool is_prompt = push.attempt_count++ == 0 && is_urgent(pumps_.at(pump_id));
@@ -253,9 +264,13 @@ void SummaryLink::queue_message(LinkMessage::Body body) {
 void SummaryLink::queue_segment(const Segment& segment) {
   if (queue_.size() >= kMaxLinkQueueSize) return;
   queue_.push_back(segment);
+  consume_tokens(1);
+}
+
+void SummaryLink::consume_tokens(int count) {
   // Segments that do not wait for the bucket cannot hold the others up for long.
   const Instant now = get_time();
-  bucket_full_at_ = std::min(std::max(bucket_full_at_, now) + get_segment_interval(),
+  bucket_full_at_ = std::min(std::max(bucket_full_at_, now) + count * get_segment_interval(),
                              now + 2 * kLinkBurstCount * get_segment_interval());
 }
 

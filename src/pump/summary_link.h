@@ -84,9 +84,7 @@ class SummaryLink {
     return role_ != LinkRole::kNone || (peer_role_ != LinkRole::kNone && is_alive());
   }
   bool is_primary() const { return std::max(role_, peer_role_) == LinkRole::kPrimary; }
-  bool takes_urgent_summaries() const {
-    return is_primary() || pumps_.size() <= kMaxFloodingPumpCount;
-  }
+  bool takes_urgent_summaries() const;
   bool is_urgent(const KnownPump& pump) const {
     return pump.latest && pump.latest->summary.is_urgent && takes_urgent_summaries();
   }
@@ -97,6 +95,7 @@ class SummaryLink {
   /// Gives the peer the summaries that have waited while the link was a backup.
   void expedite_first_pushes();
   void queue_segment(const Segment& segment);
+  void consume_tokens(int count);
   bool prepare_codec();
   void restart_link();
   void schedule_version(NodeId pump_id);
@@ -128,6 +127,8 @@ class SummaryLink {
   std::deque<Segment> queue_;
   /// When the token bucket of segments is full again.
   Instant bucket_full_at_{};
+  /// The earliest time for the next urgent summary.
+  Instant urgent_at_{};
 };
 
 }  // namespace fieldmesh

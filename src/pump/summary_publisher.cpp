@@ -6,8 +6,10 @@ namespace fieldmesh {
 namespace {
 
 /// Merged confirmations are not repeated, so the pump asks the controllers that they have left out.
-constexpr Duration kFirstSolicitationTimeout = 2s;
-constexpr Duration kSolicitationStallTime = 400ms;
+/// Each wait is longer by this many frame times, as are the relays' holds and the round trips.
+constexpr int kSolicitationFrameTimes = 400;
+constexpr Duration kFirstSolicitationTimeout = 1600ms;
+constexpr Duration kSolicitationTimeout = 600ms;
 /// More unconfirmed controllers than this have not received the key yet, or are cut off.
 constexpr std::size_t kMaxSolicitedCount = 128;
 constexpr unsigned kMaxSolicitationRoundCount = 8;
@@ -81,7 +83,7 @@ bool SummaryPublisher::handle_state_change() {
   is_snapshot_restored_ = false;
   has_published_result_ = false;
   outdated_since_ = table_changed_at_ = get_time();
-  solicit_at_ = get_time() + kFirstSolicitationTimeout;
+  solicit_at_ = get_time() + kFirstSolicitationTimeout + get_stall_time();
   solicit_until_ = get_time() + kMaxSummaryDelay;
   solicitation_count_ = 0;
   refresh_at_ = {};
@@ -117,6 +119,10 @@ void SummaryPublisher::refresh_table() {
   poll_at_ = is_recent && !awaited_ids_.empty() ? now + kConfirmationPollInterval : kNever;
 }
 
+Duration SummaryPublisher::get_stall_time() const {
+  return kSolicitationFrameTimes * context_.network.get_frame_time();
+}
+
 void SummaryPublisher::poll_confirmations() {
   const Instant now = get_time();
   poll_at_ = now + kConfirmationPollInterval;
@@ -128,17 +134,18 @@ void SummaryPublisher::poll_confirmations() {
     awaited_ids_.pop_back();
   if (awaited_ids_.empty()) return refresh_table();
   if (solicitation_count_ == 0 && previous_count - awaited_ids_.size() > awaited_ids_.size() / 8)
-    solicit_at_ = std::max(solicit_at_, now + kSolicitationStallTime);
+    solicit_at_ = std::max(solicit_at_, now + get_stall_time());
   if (now >= solicit_at_) solicit_confirmations();
 }
 
 void SummaryPublisher::solicit_confirmations() {
   if (awaited_ids_.size() > kMaxSolicitedCount) {
-    solicit_at_ = get_time() + kSolicitationStallTime;
+    solicit_at_ = get_time() + get_stall_time();
   } else {
     const auto first_unsent = std::ranges::find_if_not(awaited_ids_, source_.solicit_confirmation);
     std::rotate(awaited_ids_.begin(), first_unsent, awaited_ids_.end());
-    solicit_at_ = get_time() + compute_backoff(kMinSummaryTimeout, solicitation_count_++ / 2, 1min);
+    solicit_at_ = get_time() + compute_backoff(kSolicitationTimeout + get_stall_time(),
+                                               solicitation_count_++ / 2, 1min);
   }
   if (solicitation_count_ == kMaxSolicitationRoundCount || get_time() > solicit_until_)
     solicit_at_ = kNever;

@@ -53,6 +53,8 @@ class SummaryPublisher {
  private:
   Instant get_time() const { return context_.clock.get_time(); }
   void detect_clock_step();
+  /// Without progress for this long, the merged confirmations have ended.
+  Duration get_stall_time() const;
   void poll_confirmations();
   void solicit_confirmations();
   void refresh_status();

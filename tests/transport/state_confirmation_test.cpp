@@ -95,5 +95,14 @@ TEST_F(StateConfirmationTest, PumpAsksAControllerWhoseConfirmationIsLost) {
   EXPECT_TRUE(has_confirmed());
 }
 
+TEST_F(StateConfirmationTest, PumpAsksRarelyOnASlowRadio) {
+  path.settings.frame_time = 8ms;
+  path.history.clear();
+  path.settings.drop_filter = drop_all;
+  revoke_node(NodeId{900});
+  run_for(10s);
+  EXPECT_EQ(path.count_segments(SegmentType::kDownControl), 2U);
+}
+
 }  // namespace
 }  // namespace fieldmesh::test
