@@ -105,6 +105,9 @@ was cut off, not the dead one. `sinkholes_10` has a p99 of 1.0 s and a maximum o
 The yard of seed 21738 also showed an older defect. Congestion inflates a baseline, every true advert is then implausible, and every check of one is refused, so a node stayed without a route for over a minute.
 A refusal now accepts the cost if the node has no route, or if the comparison is refused too. A thief that forges refusals gains from that.
 
+**A second sample without an unanswered packet.** A relay that drops only readings passes the origin's probes, so few readings are flagged, and its neighbours needed 100 s for two samples. Near the pump a relay now flags
+the second itself. In `insiders_600`, seeds 11 to 18, the slowest readings went from 44, 33, 67, 29, 47, 45, 25 and 24 s to 33, 33, 71, 29, 26, 33, 25 and 31 s. That gain is small against the spread, and seed 13 still misses 60 s.
+
 ## Not solved
 
 - A relay that poses as congested, when every other path leads back through its neighbour. Only a retraction would reveal the long way round, and in a real overload every relay of a chain would retract.

@@ -384,9 +384,9 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     const bool is_same_route = packet.destination == first.packet.destination &&
                                packet.detour_target == first.packet.detour_target;
     if (hop.neighbor != &neighbor && !is_same_route) continue;
-    if (packet.is_unanswered && !packet.is_downward() && !hop.detour_target)
-      inspector_.inspect_departure(packet, neighbor);
+    if (!packet.is_downward() && !hop.detour_target) inspector_.inspect_departure(packet, neighbor);
     queued->packet.kind = packet.kind;
+    queued->packet.is_unanswered = packet.is_unanswered;
     if (packet.detour_target != get_short_id(neighbor.id) || hop.detour_target) {
       router_.stamp_rank(packet);
       // A source that gets its packet back must know, or it would choose the same detour again.

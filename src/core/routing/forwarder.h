@@ -18,7 +18,7 @@ class PacketInspector {
  public:
   /// Sees each packet for this node. Returns true if it is not for the NetworkClient.
   virtual bool inspect_arrival(const Packet& packet) = 0;
-  /// Sees each upward packet with Packet::is_unanswered as it leaves, and may change its kind.
+  /// Sees each upward packet as it leaves, and may change its kind and Packet::is_unanswered.
   virtual void inspect_departure(Packet& packet, const Neighbor& next_hop) = 0;
 
  protected:

@@ -31,6 +31,8 @@ constexpr Duration kMaxPause = 128s;
 /// Nearer to the pump, checks do not pause: the channel is often saturated, a false advert is
 /// plausible, and a congested neighbour's refusal takes only two frames.
 constexpr Cost kUnpausedCost = 4 * kUnitCost;
+/// For this long after a sample that is missing, any message can be the second one.
+constexpr Duration kSecondSampleTime = 30s;
 constexpr unsigned kMaxQueryFailureCount = 16;
 /// Refusals in a row after which another path is tried.
 constexpr std::uint8_t kMaxRefusalCount = 2;
@@ -49,6 +51,10 @@ constexpr std::uint8_t kReportedLossyVerdictCount = 2;
 
 void increment_count(std::uint8_t& count) {
   if (count < UINT8_MAX) ++count;
+}
+
+bool is_message(const Packet& packet) {
+  return !get_route_check_type(packet.body) && packet.body.size() > kSegmentOverheadBytes;
 }
 
 bool is_reportable(const Suspicion& entry) {
@@ -101,6 +107,7 @@ bool RouteChecker::inspect_arrival(const Packet& packet) {
 }
 
 void RouteChecker::inspect_departure(Packet& packet, const Neighbor& next_hop) {
+  if (!packet.is_unanswered && !needs_second_sample(packet, next_hop)) return;
   const Route* route = routes_.find_route(packet.destination);
   // An origin could choose a hop count at which an honest relay has to drop the packet.
   if (route == nullptr || next_hop.id == packet.destination ||
@@ -119,8 +126,7 @@ void RouteChecker::inspect_departure(Packet& packet, const Neighbor& next_hop) {
   if (std::ranges::count_if(suspicions_.get_entries(), is_unconfirmed) >= kMaxUnconfirmedCount)
     return;
   // A relay may pass every probe and drop every message.
-  const bool is_sample =
-      !get_route_check_type(packet.body) && packet.body.size() > kSegmentOverheadBytes;
+  const bool is_sample = is_message(packet);
   Suspicion* entry = suspicions_.start_first_check(is_sample, next_hop.id,
                                                    routes_.get_advert(*route, next_hop.index));
   if (entry == nullptr) return;
@@ -129,11 +135,22 @@ void RouteChecker::inspect_departure(Packet& packet, const Neighbor& next_hop) {
   for (int count = 0; count <= std::min(length * length, kMaxCheckTokenCount); ++count)
     check_budget_.consume_token(now);
   if (!is_sample) return;
+  packet.is_unanswered = true;  // The pump remembers only those.
   // No honest relay may drop the sample.
   if (packet.is_discardable()) packet.kind = PacketKind::kUpward;
   entry->sample = compute_packet_digest(environment_.crypto, packet);
   entry->sampled_at = now;
   entry->send_at = entry->sampled_at + environment_.get_reply_timeout();
+}
+
+bool RouteChecker::needs_second_sample(const Packet& packet, const Neighbor& next_hop) const {
+  // Further out, every relay before the one that drops would reach a verdict at the same time.
+  return std::ranges::any_of(suspicions_.get_entries(), [&](const Suspicion& entry) {
+    return entry.neighbor_id == next_hop.id && entry.get_pump_id() == packet.destination &&
+           entry.is_idle() && entry.loss_score >= kLossWeight && entry.sample != PacketDigest{} &&
+           environment_.get_time() < entry.sampled_at + kSecondSampleTime &&
+           !is_pausable(entry.advert.cost) && is_message(packet);
+  });
 }
 
 void RouteChecker::handle_state_change() {

@@ -37,6 +37,7 @@ class RouteChecker final : public FrameSource, public PacketInspector {
     SymmetricKey key;
   };
 
+  bool needs_second_sample(const Packet& packet, const Neighbor& next_hop) const;
   /// Returns null if the running check of `entry` has no usable first hop.
   Neighbor* find_first_hop(const Suspicion& entry) const;
   Neighbor* find_other_hop(const Suspicion& entry) const;
