@@ -1,6 +1,6 @@
 # Where the lockout answer's seconds went
 
-40,000 nodes had the key after 1.7 s and the answer after 8.5 s, and a district of 64 pumps collapsed before any traffic. Every figure here is simulated, on seed 1.
+40,000 nodes had the key after 1.7 s and the answer after 8.5 s, and a district of 64 pumps collapsed before any traffic. Every figure here is simulated, on seed 1 unless stated.
 Other layers changed between the tables, so compare only within one.
 
 ## Confirmations
@@ -32,6 +32,13 @@ only about 60% of a summary's hops met an awake relay when the packet was sent e
 | Sleeping relays | 1.9 to 2.2 s | 3.7 to 4.3 s | 9.4 to 13.7 mC |
 | **Paths woken twice a second** | 0.8 to 1.4 s | 2.3 to 3.3 s | 9.8 to 14.8 mC |
 
+On seed 7, which no choice was based on, that strip gave these times for three rotations. They include the faster rotation, whose last adoption fell from 1.2 to 1.9 s to under 0.9 s.
+
+| `lockout_s` | baf11e8c | 68e5600a |
+| --- | --- | --- |
+| 5% loss | 5.1, 7.7, 4.8 s | 2.5, 2.9, 2.7 s |
+| 15% loss | 9.0, 6.1, 5.0 s | 4.5, 3.6, 3.2 s |
+
 ## The cold start of 64 pumps
 
 The rate limit counted summaries, but a summary with 63 echoes has four fragments, the first seconds used the few pumps known so far, and a link had no limit of its own.
@@ -61,5 +68,5 @@ The district at a quarter of its distances, 6,250 nodes, one rotation:
 | Every link that has a route | 6.9 s | 10.0 s | 465,000 | 17.5 mC |
 
 The tree's longest path is three times the field's width, and a train of 64 frames over lossy relays moves at about 10 frames a second, with stalls of 2 to 3 s.
-The full district has paths four times as long, so it will miss 15 s. Two designs would help, and neither was built: a shortest-path tree for each origin, from distances
+The full district has paths four times as long, so it will probably miss 15 s. Two designs would help, and neither was built: a shortest-path tree for each origin, from distances
 in the version lists, and results that name only what has changed, so that two share a frame.
