@@ -13,7 +13,9 @@ using std::chrono::seconds;
 constexpr Duration kUpdateInterval = 1s;
 /// Under overload, a controller's readings can be minutes apart.
 constexpr Duration kSenderTimeout = 3min;
-constexpr int kAveragedIntervalCount = 16;
+/// A sender that has been silent for longer than the longest pacing interval has caught up.
+constexpr Duration kMaxAgeValidity = 45s;
+constexpr int kAveragedIntervalCount = 64;
 /// Send times are whole seconds, so several readings can have the same one.
 constexpr Duration kSendTimeResolution = 1s;
 /// The relays around a pump share the air with its last hop, so it can count on one reading in
@@ -29,7 +31,10 @@ constexpr int kPacedFrameTimes = 8;
 /// That pump asks for it while its own readings are this old. The pacing decays without requests.
 constexpr Duration kRequestAge = 4s;
 constexpr Duration kRequestInterval = 5s;
-constexpr std::chrono::duration<double> kPacingHalfLife = 30s;
+constexpr std::chrono::duration<double> kPacingHalfLife = 15s;
+/// Interference or thieves can leave much less air, so the interval grows while requests continue.
+constexpr std::chrono::duration<double> kPacingDoublingTime = 5s;
+constexpr double kMaxPacingFactor = 8;
 /// After a longer pause, a keepalive would cost almost as much airtime as a message.
 constexpr seconds kMaxPacingInterval = 36s;
 /// Send times that are this close may be simultaneous.
@@ -42,9 +47,23 @@ constexpr seconds kMaxSpread = 20s;
 
 }  // namespace
 
-bool DemandMeter::Group::are_readings_older_than(Duration age) const {
-  const auto late_count =
-      std::ranges::count_if(senders, [age](const auto& entry) { return entry.second.age > age; });
+void DemandMeter::Group::record_pacing_request(Instant now) {
+  // The requests of several pumps do not add up.
+  const Duration elapsed = std::min(now - pacing_requested_at.value_or(now), kRequestInterval);
+  pacing_factor =
+      std::clamp(pacing_factor * compute_decay(now) * std::exp2(elapsed / kPacingDoublingTime), 1.0,
+                 kMaxPacingFactor);
+  pacing_requested_at = now;
+}
+
+double DemandMeter::Group::compute_decay(Instant now) const {
+  return pacing_requested_at ? std::exp2((*pacing_requested_at - now) / kPacingHalfLife) : 0;
+}
+
+bool DemandMeter::Group::are_readings_older_than(Duration age, Instant now) const {
+  const auto late_count = std::ranges::count_if(senders, [&](const auto& entry) {
+    return entry.second.age > age && now - entry.second.heard_at <= kMaxAgeValidity;
+  });
   return late_count * kLateShareDivisor > std::ssize(senders);
 }
 
@@ -60,7 +79,8 @@ void DemandMeter::record_reading(NodeId controller, seconds sent_at, Duration ag
 }
 
 void DemandMeter::record_pacing_request() {
-  own_.pacing_requested_at = guests_.pacing_requested_at = clock_.get_time();
+  own_.record_pacing_request(clock_.get_time());
+  guests_.record_pacing_request(clock_.get_time());
 }
 
 DemandFeedback DemandMeter::get_feedback(bool is_guest) {
@@ -77,8 +97,8 @@ void DemandMeter::update_feedback() {
     });
   }
   const double own_load = compute_load(own_);
-  is_delayed_ = own_.are_readings_older_than(kRequestAge);
-  if (is_delayed_) guests_.pacing_requested_at = now;
+  is_delayed_ = own_.are_readings_older_than(kRequestAge, now);
+  if (is_delayed_) guests_.record_pacing_request(now);
   if (now >= request_at_ && is_delayed_ && own_load <= 1) request_pacing();
   const seconds own_interval = compute_pacing_interval(own_, own_load);
   own_.feedback = {own_interval > 0s, own_interval > 0s ? own_interval : compute_spread()};
@@ -107,13 +127,13 @@ void DemandMeter::request_pacing() {
 
 seconds DemandMeter::compute_pacing_interval(const Group& group, double load) const {
   // Pacing makes these readings later, so only the requester can tell when it may end.
-  if (!group.pacing_requested_at || load <= 1 || !group.are_readings_older_than(kMaxTimelyAge))
-    return {};
-  const Duration interval = std::ssize(group.senders) * DemandFeedback::kPacedMessageCount *
-                            kPacedFrameTimes * network_.get_frame_time();
-  const double decay =
-      std::exp2((*group.pacing_requested_at - clock_.get_time()) / kPacingHalfLife);
-  return std::chrono::round<seconds>(decay * std::min<Duration>(interval, kMaxPacingInterval));
+  const Instant now = clock_.get_time();
+  if (load <= 1 || !group.are_readings_older_than(kMaxTimelyAge, now)) return {};
+  const Duration base_interval = std::ssize(group.senders) * DemandFeedback::kPacedMessageCount *
+                                 kPacedFrameTimes * network_.get_frame_time();
+  const auto interval = std::min<std::chrono::duration<double>>(group.pacing_factor * base_interval,
+                                                                kMaxPacingInterval);
+  return std::chrono::round<seconds>(group.compute_decay(now) * interval);
 }
 
 seconds DemandMeter::compute_spread() const {

@@ -41,8 +41,13 @@ class DemandMeter {
     std::map<NodeId, Sender> senders;
     DemandFeedback feedback;
     std::optional<Instant> pacing_requested_at;
+    /// Multiplies the pacing interval. It grows for as long as the requests continue.
+    double pacing_factor = 1;
 
-    bool are_readings_older_than(Duration age) const;
+    void record_pacing_request(Instant now);
+    /// Returns the share of the pacing at the last request that remains at `now`.
+    double compute_decay(Instant now) const;
+    bool are_readings_older_than(Duration age, Instant now) const;
   };
 
   void update_feedback();

@@ -184,6 +184,23 @@ TEST_F(DemandMeterTest, LightPumpRequestsPacingFromNearPumpsWhileItIsLate) {
   EXPECT_THAT(environment.path.history, testing::SizeIs(1));
 }
 
+TEST_F(DemandMeterTest, PacingGrowsWhileRequestsContinueAndEndsWithoutThem) {
+  const auto first_interval = measure_workload({300, 1, false, 1min}).interval;
+  environment.now += 5s;
+  meter.record_pacing_request();
+  EXPECT_GT(meter.get_feedback().interval, first_interval + 3s);
+  is_pacing_requested = false;
+  EXPECT_FALSE(measure_workload({300, 1, false, 1min}).is_overloaded);
+}
+
+TEST_F(DemandMeterTest, SilentSendersAreNoLongerLate) {
+  measure_workload({10, 1, false, 1min});
+  EXPECT_TRUE(meter.is_delayed());
+  environment.now += 1min;
+  meter.get_feedback();
+  EXPECT_FALSE(meter.is_delayed());
+}
+
 TEST_F(DemandMeterTest, GuestsYieldToLateControllersOfThePumpAndAreNotItsDemand) {
   is_pacing_requested = false;
   measure_workload({.sender_count = 300, .interval_s = 1, .age = 1min, .is_guest = true});
