@@ -77,7 +77,7 @@ void OutboxSender::handle_page_answer(std::uint32_t first_counter) {
   if (change_counter_ > first_counter) return;
   reporter_.confirm_report();
   // The answer to a report gives the origin that a slow handshake could not.
-  if (outbox_.get_clock_origin() == PumpTime{}) reporter_.mark_outdated();
+  if (outbox_.get_clock_origin() == PumpTime{}) reporter_.request_report();
 }
 
 UpControl OutboxSender::take_page_control() {

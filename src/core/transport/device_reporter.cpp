@@ -40,7 +40,7 @@ DeviceReport DeviceReporter::take_report() {
   } else if (has_urgent_change()) {
     retry_interval_ = kMinReportInterval;
   }
-  is_report_due_ = has_battery_changed_ = false;
+  is_report_due_ = is_report_requested_ = has_battery_changed_ = false;
   reported_at_ = context_.clock.get_time();
   report_ = build_report();
   schedule_check();
@@ -76,7 +76,8 @@ void DeviceReporter::run_timers() {
     is_report_due_ = true;
   } else if (now >= next_check_at_) {
     // Reports that waited for a route would all be sent when an outage ends.
-    is_report_due_ = context_.network.is_reachable(context_.pump_id) && is_report_outdated();
+    is_report_due_ = context_.network.is_reachable(context_.pump_id) &&
+                     (is_report_requested_ || is_report_outdated());
     schedule_check();
   }
 }

@@ -27,8 +27,8 @@ class DeviceReporter {
   bool is_report_outdated() const;
   bool is_report_due() const { return is_report_due_; }
 
-  /// Makes the next check find a report due, which is up to kMaxReportInterval away.
-  void mark_outdated() { reported_at_ = context_.clock.get_time() - 2 * kReportRefreshInterval; }
+  /// Makes a report due at the next check, whose interval spreads those of a whole field.
+  void request_report() { is_report_requested_ = true; }
   void handle_battery_change() { has_battery_changed_ = true; }
   /// It has no deadline, because a keepalive or a reading wakes the node once a minute.
   void run_timers();
@@ -40,6 +40,7 @@ class DeviceReporter {
   const MessageStore& store_;
   Instant next_check_at_{};
   bool is_report_due_ = false;
+  bool is_report_requested_ = false;
   bool has_battery_changed_ = false;
   RateLimiter<kBatteryReportRate> immediate_reports_;
   std::optional<Duration> retry_interval_;
