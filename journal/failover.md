@@ -42,3 +42,10 @@ I then blamed the tail on a controller's own packets for the dead pump filling i
 
 With all 8 pumps of 2,000 nodes off for 10 minutes, the median current was 0.31 mA without standbys and 0.40 mA with them. Most of it was the collapse of the routes,
 which a [withdrawal](route-withdrawal.md) now shortens.
+
+With all 8 pumps of 2,000 nodes off for 10 minutes, the median current is 0.31 mA without standbys and 0.40 mA with them; the target is 0.15 mA. Controllers send hellos along the lingering routes to their dead standbys, which also makes those routes active.
+Most of the rest is the collapse of the routes: in 500 nodes, 0.44 mA over the first 100 s, and still 12,000 route requests between 200 and 290 s. Beacons every 8 s alone would cost about 0.14 mA. So the target needs a cheap way to withdraw a dead pump, and slower beacons without a route.
+
+## Later
+
+[The air around a pump](air-around-a-pump.md) replaces the pacing of the table above, and starts the handshake before the timeout.

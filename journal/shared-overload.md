@@ -138,3 +138,22 @@ failure for the whole scenarios. Untried: a standby that paces foreign controlle
 
 With that threshold, and after the shorter samples had landed, the slowest reading of seed 188 took 508 s again. On that code a threshold of 5 gives 389 s, but with the seed's present attacks 551 s against 527 s. So neither threshold is
 shown to be better. A shortened run of the two pumps had 834 late readings with the threshold of 16, the slowest after 213 s, so the rules were not the cause of the 174.
+
+## Still open: what takes the light pump's air
+
+A count by segment type in seed 252, from 100 to 180 s, showed that only 55 of 174 hops a second carried a reading. Confirmation pings, stream requests and their answers took most of the others.
+Relays passed 8 to 20 packets a second and held over 100, so round trips took a minute. In seed 188, the light pump counted its guests as its own demand, and so never asked for pacing.
+
+The table has the mean number of late messages in 8 runs: the seed, and its scenario with the seeds 1 to 7. All rows already send no pings while readings are late, and count guests apart.
+Single runs range from 0 to over 1,000, so only the effect of the growing interval on seed 252 exceeds the noise.
+
+| Variant | Seed 188 | Seed 252 | Runs of 16 without a violation |
+| --- | --- | --- | --- |
+| None of the three | 184 | 597 | 2 |
+| All three | 175 | 387 | 2 |
+| All but: the pacing interval doubles with each request, up to 8 times | 249 | 751 | 0 |
+| All but: a relay refuses a delayed flow from 8 packets | 170 | 211 | 2 |
+| All but: a pump repeats a stream request only for a status with a new position | 175 | 398 | 3 |
+
+Only the growing interval was kept. The early refusal had looked decisive on the two seeds themselves (30 and 671 late messages), which was luck. It also raised the backlog of `long_pump_outage`
+from 184 and 191 s to 216 and 217 s. **The two whole scenarios still fail**, so their tests stay as they were. In seed 252, three revoked thieves keep transmitting, and may each take a fifth of the time.
