@@ -69,9 +69,10 @@ lowered only the p99, from 223 to 211 mC. No variant lowers the maximum, which d
 | --- | --- | --- | --- | --- |
 | 10,000 nodes, 3 pumps, 67 hops | 238 s, 294 s | 138, 228, 502 mC | 1.6 s | 0.9 s |
 | 4,000 nodes, 2 pumps, 110 hops | 273 s, 368 s | 151, 272, 546 mC | 2.2 s | 1.6 s |
+| 10,000 nodes, 3 pumps, 480 s, at af1e059c | 245 s, 293 s | 149, 269, 725 mC | 1.2 s | 0.7 s |
 
-Both rows predate the short energy samples. With those, two runs of 40,000 nodes aborted in the medium's check for overlapping frames, so there is no figure for that size.
-A beacon that a busy channel delays past its end started its frame during its padded strobe, which trips the same check. That is fixed, but the runs were not repeated.
+The first two rows predate the short energy samples. With those, two runs of 40,000 nodes aborted in the medium's check for overlapping frames, which 97dcc3d3 fixed.
+A third run did not end within 880 s on 32 cores. The mean charge meets the goal of 200 mC, and the tail does not.
 
 On the strip of 1,000 nodes, the reading p99 rose from 0.83 s to 1.2 s during an update. The mean charge is 1.6 times the floor, and a node that serves two
 others exceeds 200 mC. A field that has never had an update sends no update frame. One that holds an image sends an advert an hour, by calculation 0.0007 mA.
