@@ -3,10 +3,12 @@
 import json
 import os
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
 import pytest
+from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import wait_until
 
 ROSTER = """id,role,site,x_m,y_m,pump_id
@@ -154,6 +156,23 @@ def test_two_sets_of_one_key_merge_and_the_answer_waits_for_the_root(farm):
     farm.save_order_list(11)
     farm.submit_order(farm.sign_order("authority cancel-duty-key --orders orders.json"))
     farm.wait_for_lockout(12)
+
+
+@mark_known_issue("no node reports the ids that it has from a replaced duty key")
+def test_lockout_shows_a_duty_order_that_has_crossed_a_delegation(farm, bin_directory):
+    farm.run_command("cluster cut 14 15")
+    farm.submit_order(farm.sign_order("revoke 12 --duty-key duty.key"), node_id=14)
+    farm.submit_order(farm.sign_order("authority delegate next.key --limit 2"))
+    farm.run_command("cluster heal")
+    farm.wait_for_common_key(1, 11, 13, 14, 15)
+    assert farm.get_status(14)["revoked_count"] == 1
+
+    options = "-s mesh/nodes/1 --sites identities/sites.json --wait --timeout 90".split()
+    command = [bin_directory / "fieldmesh", "lockout", *options]
+    answer = subprocess.run(command, cwd=farm.directory, capture_output=True, text=True).stdout
+    if answer.startswith("Up to date"):
+        raise KnownIssueError("nodes 14 and 15 refuse id 12, and the pump does not say so")
+    assert answer.startswith("Unknown")
 
 
 def test_outdated_authority_learns_that_its_delegation_conflicts(farm):
