@@ -69,6 +69,9 @@ class StolenRole final : public daemon::NodeRole, private Node, private WallCloc
     return firmware_->submit_order(order);
   }
   NodeStatus get_status() const override { return firmware_->get_status(); }
+  const RevocationLog* find_revocation_log() const override {
+    return firmware_->find_revocation_log();
+  }
 
   WallTime get_wall_time() override {
     return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
