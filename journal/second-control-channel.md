@@ -40,3 +40,16 @@ against 0.54 and 0.59 s.
 
 **Wrong guess: a search of a suspect link is too rare to matter.** It often succeeds because a long loss burst has ended, and then kept about 5% of a quiet
 field on both channels. The first exchange on channel 8 now counts for only 3 s.
+
+## Handshakes under interference that nobody senses
+
+In random scenario 810034, 33 restarted nodes never rejoined under 7 dB of interference. A few beacons crossed their weak links, but every hello and reply stayed on channel 0:
+only a link with a session becomes suspect, and so searches. A handshake now searches at every fourth failure, from the same budget.
+
+| A node restarts 180 m from its neighbour; 40 seeds | Has the new key after 110 s | Typically after |
+| --- | --- | --- |
+| No search | 18 | 2 s |
+| From the eighth failure | 38 | 9 s |
+| **From the fourth** | 37 | 8 s |
+
+**What remains.** A beacon is on channel 0 only. If no frame at all crosses a link there, and neither end has a session and the other's phase, nothing starts a search.

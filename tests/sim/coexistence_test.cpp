@@ -75,6 +75,26 @@ TEST(InterferenceTest, MeshLeavesTheAlternateChannelAfterTheInterferenceEnds) {
   EXPECT_LT(frame_count, 10 * 500U);
 }
 
+TEST(InterferenceTest, RestartedNodeFindsItsNeighborUnderInterferenceThatItCannotSense) {
+  // The link has about 14 dB. On a few seeds it is so weak that no beacon ever crosses it.
+  constexpr int kSeedCount = 40;
+  int adopted_count = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    SimulatedMesh mesh(fmt::format("seed = {}\n{}", seed, R"(
+      warmup_s = 60
+      duration_s = 120
+      field.nodes = [[1, "pump", -60, 0], [2, "controller", 0, 0], [3, "controller", 180, 0]]
+      event = [
+        { at_s = 1, action = "kill", nodes = [3] },
+        { at_s = 2, action = "interfere", rect = [-99, -99, 299, 99], channels = [0], snr_db = 7 },
+        { at_s = 5, action = "rotate", via = [1] },
+        { at_s = 10, action = "restart", nodes = [3] }])"));
+    mesh.simulation.run_until(120s);
+    if (mesh.get_status(NodeId{3}).state.epoch == Epoch{1}) ++adopted_count;
+  }
+  EXPECT_GE(adopted_count, kSeedCount * 3 / 4);
+}
+
 TEST(FalseWakeTest, AttackersAtEveryTenthNodeDoNotSlowTheWave) {
   const Outcome outcome = SimulatedMesh(R"(
     warmup_s = 20

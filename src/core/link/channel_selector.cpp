@@ -17,6 +17,7 @@ constexpr Duration kControlProbeInterval = 60s;
 constexpr Duration kQuietProbeInterval = 1s;
 /// A jammed node searches after this many failures, because its neighbour may not know of the jam.
 constexpr unsigned kJammedSearchFailureCount = 2;
+constexpr unsigned kHandshakeSearchFailureCount = 4;
 
 }  // namespace
 
@@ -83,8 +84,10 @@ bool ChannelSelector::try_start_search(const Neighbor& neighbor) {
            jammed_search_budget_.try_consume_token(now);
   }
   // Interference below the threshold of the energy measurement shows only in lasting failures.
-  return neighbor.quality.is_suspect() && failure_count % 4 == 0 &&
-         suspect_search_budget_.try_consume_token(now);
+  // Only a link with a session becomes suspect.
+  const bool keeps_failing = neighbor.has_session() ? neighbor.quality.is_suspect()
+                                                    : failure_count >= kHandshakeSearchFailureCount;
+  return keeps_failing && failure_count % 4 == 0 && suspect_search_budget_.try_consume_token(now);
 }
 
 void ChannelSelector::record_result(const Neighbor* neighbor, const TransmitResult& result) {
