@@ -31,3 +31,9 @@ A strip of 1,500 nodes and 38 hops, with rotations 4 s apart. "Before" in the fi
 The shorter pause after a forged frame alone took that p99 from 1.88 to 0.62 s. The later offers alone took the lags above 200 ms from 3 to 0 of 24,000, for 0.33 frames per node.
 
 **Not kept.** An early status to every neighbour that was not overheard: 9 requests per node, because a node hears only half of its neighbours' broadcasts.
+
+## The charge of a rotation
+
+It had risen from 13 to 18 mC a node at 40,000 nodes. The probable cause is the last repair. Its statuses go to the neighbours that are still silent 0.55 s after a node's offer, and in that field
+half of the renewal beacons come later. A trace showed 2 statuses and 4.6 failed requests per node from then on, even after the change above. A strip has about 2.5 requests in all.
+Sending them in two stages, first only to the neighbours that were not overheard, saved 4 to 19% of the strip's requests, and was not kept. It was not tried at 40,000 nodes.

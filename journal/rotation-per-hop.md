@@ -44,3 +44,11 @@ A link of its critical path took 9.9 ms for about 200 m: 1.9 ms to unwrap and st
 
 The shorter backoff had [failed before](key-front.md), at the last node. With the new repairs, that loss has not recurred.
 Not built: computing the pads while the node waits for the key, about 1 ms per link. A pad would have to depend on only the 8 bytes of the commitment that the order names.
+
+## 40,000 nodes
+
+`full_40000` with seed 1 and two rotations, at 20 and 26 s: the last adoption after 1.05 and 0.86 s, and 99% after 0.94 and 0.82 s. Only the first starts in a quiet field, as in the benchmark. I did not find why the second wave is faster.
+
+In the first, the pump of the far corner opened its seal after 0.79 s, and 98% of that corner had the key after 0.98 s. Three nodes came later, at most 0.16 s after their neighbours.
+Across a square the wave takes 24 to 26 ms per km, probably because the edges of a strip have fewer interferers. On a square of 6 km, shorter strobes and fewer frames on the first wake channel did not change that.
+The shorter strobes left nodes asleep for 0.5 s in half of the rotations. So the wave is the bottleneck: 0.87 s, against a floor of 0.38 s.
