@@ -75,3 +75,8 @@ transmit during each frame for the victim instead of before it. At a signal-to-i
 the flood, and no check of hellos, however cheap, sees a frame that was not received.
 
 **Test.** `test_handshake_flood_does_not_delay_adoption`, an expected failure.
+
+## A weak link under interference
+
+In random scenario 810034, a cluster of 33 nodes misses an order and then never adopts it. Its only links to the rest are 266 to 269 m long, at a range of 268 m, and their node has restarted.
+Interference of 7 dB on channels 0 to 3 lasts for the whole run. The cause was not traced, and there is no test.
