@@ -216,14 +216,16 @@ void SummaryExchange::update_contacts() {
     if (is_state_overdue && peer.report.digest != context_.revocations.get_state().digest)
       freshness_.challenge_pump(id, get_time());
     const PumpContact& contact = freshness_.get_contact(id);
-    if (contact.unreachable_since !=
-        std::exchange(peer.unreachable_since, contact.unreachable_since)) {
-      ++revision_;
-      if (contact.unreachable_since) overlay_.open_direct_link(id);
-    }
+    const bool has_changed = contact.unreachable_since !=
+                             std::exchange(peer.unreachable_since, contact.unreachable_since);
+    if (has_changed) ++revision_;
     copy_contact(peer.report);
     const bool is_overdue = contact.challenged_at && contact.challenged_at < overdue_before;
-    if (is_overdue && !contact.unreachable_since) overlay_.open_direct_link(id);
+    const bool has_route = context_.network.get_route_cost(id) > 0;
+    if (has_route ? (contact.unreachable_since ? has_changed : is_overdue)
+                  : contact.unreachable_since &&
+                        contact.unreachable_since < get_time() - kPumpSearchDelay)
+      overlay_.open_direct_link(id);
   }
 }
 

@@ -76,6 +76,9 @@ inline constexpr Duration kPathWakeInterval = kPathWakeTime / 3;
 /// route may take a search of the whole mesh.
 inline constexpr Duration kDirectLinkTime = 2min;
 inline constexpr Duration kDirectLinkInterval = 1h;
+/// Only a pump that has been unreachable for this long is searched for. Congestion makes many pumps
+/// overdue at once, and searches for all of them would overflow every node's route table.
+inline constexpr Duration kPumpSearchDelay = 10min;
 
 // ---- What a stolen pump can make the others store ----
 

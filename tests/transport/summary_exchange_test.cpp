@@ -188,6 +188,19 @@ TEST_P(SummaryExchangeTest, StolenPumpsCannotSuppressASummary) {
   EXPECT_FALSE(get_pump(3).get_report(NodeId{9}).unreachable_since);
 }
 
+TEST_P(SummaryExchangeTest, PumpWithoutARouteIsSearchedForOnlyAfterTenMinutes) {
+  create_pumps(9, 1);
+  FakeNetwork& network = get_pump(1).network;
+  network.route_costs[NodeId{8}] = 0;
+  run_for(100s);
+  get_pump(8).is_running = false;
+  run_for(9min);
+  ASSERT_TRUE(get_pump(1).get_report(NodeId{8}).unreachable_since);
+  EXPECT_FALSE(network.required_pump_ids.contains(NodeId{8}));
+  run_for(3min);
+  EXPECT_TRUE(network.required_pump_ids.contains(NodeId{8}));
+}
+
 TEST_P(SummaryExchangeTest, EveryPumpFindsADeadOneAndItsReturn) {
   create_pumps(9, 1);
   run_for(100s);
