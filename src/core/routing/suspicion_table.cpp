@@ -9,7 +9,8 @@ constexpr Cost kMinCostGain = kUnitCost * 3 / 4;
 /// nodes checked them, each jump of the pump would cause thousands of checks.
 constexpr Cost kNearPumpCost = 5 * kUnitCost / 2;
 /// A true shortcut reaches each further node only after its check. Beyond this cost, that would
-/// take too long for a node that has no other route.
+/// take too long for a node that has no other route, and the checks of all nodes' routes to other
+/// pumps than their own would congest the mesh.
 constexpr Cost kMaxBlockingCheckCost = 8 * kUnitCost;
 /// Leaves room for other neighbours, however many pumps one of them invents.
 constexpr std::ptrdiff_t kMaxEntriesPerNeighbor = 3;
@@ -59,6 +60,12 @@ RouteAdverts SuspicionTable::filter_adverts(const Neighbor& sender, const RouteA
   return accepted;
 }
 
+bool SuspicionTable::carries_own_traffic(const Route& route) const {
+  const Instant now = environment_.get_time();
+  return route.active_until == kNever ||
+         (now < route.active_until && now < route.scope.required_until);
+}
+
 bool SuspicionTable::is_implausible(const Neighbor& sender, const RouteAdvert& advert) const {
   if (advert.cost == kInfiniteCost || sender.id == advert.pump_id) return false;
   const Route* route = routes_.find_route(advert.pump_id);
@@ -71,6 +78,7 @@ bool SuspicionTable::is_implausible(const Neighbor& sender, const RouteAdvert& a
   };
   if (needs_verification(sender, advert) && !has_entry(sender.id, verifies_advert)) return true;
   if (route == nullptr) return false;
+  if (advert.cost > kMaxBlockingCheckCost && !carries_own_traffic(*route)) return false;
   // A weak link must not hide a neighbour's sudden claim, because the link may improve.
   const int link_cost = routes_.get_link_cost(sender.index);
   const bool has_fallen =

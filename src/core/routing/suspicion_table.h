@@ -107,6 +107,7 @@ class SuspicionTable {
  private:
   static constexpr std::size_t kCapacity = 10;
 
+  bool carries_own_traffic(const Route& route) const;
   /// True if `advert` is implausible until its sender has answered one check.
   bool needs_verification(const Neighbor& sender, const RouteAdvert& advert) const;
   template <typename Predicate>
