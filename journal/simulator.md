@@ -272,3 +272,45 @@ One report for all revocations of an order took a run with 999 ids from 74.0 and
 66.8 s on 4 threads. The profile stays flat: no function has 4%, and the first 35 s take over half of the time.
 What remains is the number of frames in a cold start, and a lookahead of 60 µs that is shorter than the
 wall time of one beacon's receivers.
+
+## Equal regions that stay on their threads
+
+`district_100000` did not finish in 15 minutes on 32 threads. Most of that was [the protocol](district.md). A line of
+counters every 5 virtual seconds showed two causes in the simulator: the region of the largest pump was busy for 97% of
+the wall time, and the event queue, which fits in L1, was the hottest code. Threads stole regions every few
+microseconds, and each theft moved the region's data to another core.
+
+The field is now bisected into rectangles of equal node counts. A thread runs a range of them, and the ranges follow
+the measured costs every 50 ms. Signals cross a border through one queue per pair of regions, without a lock. A signal
+that no receiver of the region can lock on to goes straight into the interference log, with no event.
+
+The first 10 s of `district_100000` on 32 idle virtual cores, without the setup; one run each, with the same protocol:
+
+| Regions | Clocks published per turnaround | Wall time, s | Sum of the regions, s |
+| --- | --- | --- | --- |
+| One per pump, with stealing (baf11e8c) | 6 | 53.5 | 1,447 |
+| 3,125 nodes, one per thread | 2 | 39.8 | 862 |
+| 1,560 nodes | 2 | 35.9 | 844 |
+| 800 nodes | 2 | 38.2 | 881 |
+| 800 nodes (kept) | 1 | 36.4 | 863 |
+| 400 nodes | 2 | 35.1 | 871 |
+
+The last four do not differ significantly. The goal of 3 times was missed: the threads are now busy for 75% of the
+time, and a frame still costs 5 to 8 µs. Counting the events of 800 nodes for 97 s shows why:
+
+| For 2.9 million frames | Million |
+| --- | --- |
+| Starts and ends of frames | 4.7 |
+| Timers of the tone detector, after a preamble | 7.7 |
+| Other timers of the radios | 5.1 |
+| Receivers that decode a broadcast strobe | 13.1 |
+| Frames and results that reach a firmware | 0.4 |
+
+These are events of the production MAC, so the simulator cannot skip them.
+
+Not timed alone: a timing wheel of 1 ms instead of 4, into which distant events move in time to be prefetched, and a power
+memo that is sized to the region. `take_due_timer()` fell from 3.0% to 1.3% of a profile and `push_event()` from 3.1% to
+1.7%, but the heap of distant events costs most of that again.
+
+On a host that took 1.3% of the CPU time from every virtual core, the governor dropped a third of 32 threads. Its
+tolerance now grows with their number.
