@@ -295,7 +295,10 @@ The first 10 s of `district_100000` on 32 idle virtual cores, without the setup;
 | 800 nodes (kept) | 1 | 36.4 | 863 |
 | 400 nodes | 2 | 35.1 | 871 |
 
-The last four do not differ significantly. The goal of 3 times was missed: the threads are now busy for 75% of the
+Three alternating runs of the first 5 s, with the setup, took 42.0, 39.5 and 36.4 s at baf11e8c, and 26.0, 24.3 and 22.5 s with
+all changes of this section. The protocol of the latter sends 30% more frames in that time.
+
+The last four rows do not differ significantly. The goal of 3 times was missed: the threads are now busy for 75% of the
 time, and a frame still costs 5 to 8 µs. Counting the events of 800 nodes for 97 s shows why:
 
 | For 2.9 million frames | Million |
