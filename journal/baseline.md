@@ -26,7 +26,7 @@ At that size the baseline does not carry the load: over 50,000 messages were ove
 
 The first run formed no route, because nothing enabled adverts after a node had reconciled. The second
 took 249 frames per node and delayed readings by up to 91 s. We guessed downward loops, which were
-real (see [the campaign's bugs](bugs-random-campaign.md)) but fixing them changed little: 251 to 274
+real (see [the campaign's bugs](bugs/bugs-random-campaign.md)) but fixing them changed little: 251 to 274
 frames. The cause was a feedback loop. Congestion made links fail, failed links were declared dead,
 and each death caused queries and route updates. Backoff that grows with failures, more time for a
 neighbour that is still heard, and no query while a status is pending brought it to 76 to 80 frames.

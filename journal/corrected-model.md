@@ -71,4 +71,4 @@ current's p99 0.320 to 0.332 mA against 0.315 to 0.328.
 - The radio and hardware tests have the new constants. Times that a radio reports are compared within the 3 us.
 - `KeyOfferOvertakesQueuedPackets` reads the status 5 ms after the hand-over instead of 1 ms, because a handler may be running. That is
   still inside the 28 ms signature check, before any frame of the new state.
-- Random scenarios do not draw `interfere`, because a busy control channel stops the mesh ([known issue](busy-control-channel.md)).
+- Random scenarios do not draw `interfere`, because a busy control channel stops the mesh ([known issue](bugs/busy-control-channel.md)).

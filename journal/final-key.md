@@ -1,7 +1,7 @@
 # A final key
 
 **Problem.** An unreported insider could make the whole mesh replace its key at any time, by offering one of better rank.
-[No rule among nodes can refuse it](link-keeps-different-keys.md), because the far side of a healed partition does the same. That entry
+[No rule among nodes can refuse it](bugs/link-keeps-different-keys.md), because the far side of a healed partition does the same. That entry
 dismissed a key from the authority: it would need 40,000 wraps in each order. The mistake was to think that every node must get the key
 from the order. Every node only has to *recognise* it. A few sources are enough, and the key offers do the rest.
 

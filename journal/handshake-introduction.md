@@ -2,7 +2,7 @@
 
 **Problem.** A restarted node that had missed an order needed six bursts in a row for the key: hello, reply, confirm, status, order request and
 answer. On a link that is mostly down, about one strobe in 20 is answered, each step has a limited number of attempts, and
-[more attempts had not helped](adoption-deadline.md).
+[more attempts had not helped](bugs/adoption-deadline.md).
 
 **Idea.** After the hello, the responder can already derive the session. The initiator has proved nothing yet, but only the holder of its
 private key can derive the same keys, and the responder knows that this id is not revoked. So the order and the wrap can follow the reply.

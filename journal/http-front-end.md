@@ -30,7 +30,7 @@ connections; the rest get 503.
 | Sharing without a bound | With a stalled node, a status request would wait for two timeouts of 5 s, and a Prometheus scrape would fail. A run therefore delays the next for at most 2 s. |
 | Dispatch in the order of Asio's completions | After a pause of the process, that is not the order of arrival. A command first triggers a read of every socket, and the kernel's receive times decide. |
 
-`TCP_NOTSENT_LOWAT` replaces the write retry of [slow-export-is-aborted.md](slow-export-is-aborted.md).
+`TCP_NOTSENT_LOWAT` replaces the write retry of [slow-export-is-aborted.md](bugs/slow-export-is-aborted.md).
 
 ## Measurements
 

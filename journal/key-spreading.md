@@ -37,7 +37,7 @@ The key is bound to the state that the order would produce, and is taken from an
 nodes unrevoked in it. A genuine order therefore causes exactly the wraps that verifying first would,
 and a forged one moves a key that nobody adopts. The Spin model checks this. The price is that a
 forgery outruns its own detection and reaches the whole mesh, so each node then verifies first for an
-hour. Our claim that this bounded the cost was wrong in three ways; see [the review](bugs-review.md).
+hour. Our claim that this bounded the cost was wrong in three ways; see [the review](bugs/bugs-review.md).
 An insider can always downgrade the next rotation to verify-first, which is the second row above.
 
 ## In low power

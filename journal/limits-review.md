@@ -14,44 +14,44 @@ A proof names two histories that give the deciding node the same input and need 
 
 | Issue | Proof, and the fix that fails | Test |
 | --- | --- | --- |
-| [Quorum of thieves; empty pump without a site list](empty-pump-serves-thief.md) | Before the theft, the same devices sent the same frames and had to be served. A larger quorum only raises the number. Without a list there is no number to wait for. | `QuorumOfThievesIsServedUntilAnHonestNodeIsHeard`, `test_empty_pump_without_a_site_list_serves_but_confirms_nothing` |
-| [Outdated authority takes a site's name](outdated-authority-moves.md) | The copy is offline, and equals an idle original. Its order equals a repeated revocation, which must succeed. | `test_copy_shows_its_date_and_its_order_is_reported_as_changing_nothing` |
-| [Corrupt order of 0.1.0](first-release-forgets-corrupt-order.md) | Only a digest is left, and the subsets grow exponentially. A neighbour's word may be the thief's. | `DestroyedOrderAmongNewerIdsIsReportedAsLostUntilItIsSubmitted` |
-| [Image drops a close](pump-image-drops-close.md) | The close reached no other node. Closing at every start would end all irrigation at each restart. | `PumpImageThatLacksAnUndeliveredCloseShowsTheValveAsOpen` |
-| [Restore applies a cancelled close](restore-revives-failed-message.md) | The cancel reached no other node. Dropping the close would lose one that is owed. | `CloseThatWasCancelledAfterTheBackupIsAppliedAndReported` |
-| [Restore fails an owed message](restore-revives-failed-message.md) | Only the lost disk and the tables that have left the history knew of a loan. The controller may have missed it. Delivery would run a message that was reported as failed. | `OwedMessageFailsOpenlyIfTheHistoryCannotRuleOutALoan`, `FailedMessageIsNotDeliveredAfterItsLoanHasLeftTheHistory` |
-| [Evicted request id](old-open-id-runs-again.md) | A bounded flash has one state for two sets of ids. A Bloom filter ends by refusing all. | `OpenWhoseIdBothLogsHaveEvictedRunsAgainOnlyWithoutAVersion` |
-| [Retried cancel](cancel-retry-after-lost-pump-disk.md) | Only the lost disk had its id. Ignoring it would run a cancelled open. | `CancelRetriedAfterALostPumpDiskWithdrawsALaterOpenUnlessItNamesOne` |
-| [Retry at another pump](message-retry-at-another-pump.md) | Two clients may both count from 1. Farm-wide tags for every id lost a close. | `IdsThatAnotherPumpHasUsedDropNoMessageAndNoClose` |
-| [Open on its way](relay-holds-withdrawn-open.md) | The withdrawal is no faster than the open. A confirmation only moves the window to the last frame. | `OpenOnItsWayRunsAfterACloseAndThePumpShowsClosing` |
-| [Foreign controller](command-for-foreign-controller-stays-queued.md) | Another pump's summary may predate a new identity file. Trusting it failed an own controller's commands. | `OpenForAnUnheardControllerExpiresAndACloseIsOverdue` |
+| [Quorum of thieves; empty pump without a site list](bugs/empty-pump-serves-thief.md) | Before the theft, the same devices sent the same frames and had to be served. A larger quorum only raises the number. Without a list there is no number to wait for. | `QuorumOfThievesIsServedUntilAnHonestNodeIsHeard`, `test_empty_pump_without_a_site_list_serves_but_confirms_nothing` |
+| [Outdated authority takes a site's name](bugs/outdated-authority-moves.md) | The copy is offline, and equals an idle original. Its order equals a repeated revocation, which must succeed. | `test_copy_shows_its_date_and_its_order_is_reported_as_changing_nothing` |
+| [Corrupt order of 0.1.0](bugs/first-release-forgets-corrupt-order.md) | Only a digest is left, and the subsets grow exponentially. A neighbour's word may be the thief's. | `DestroyedOrderAmongNewerIdsIsReportedAsLostUntilItIsSubmitted` |
+| [Image drops a close](bugs/pump-image-drops-close.md) | The close reached no other node. Closing at every start would end all irrigation at each restart. | `PumpImageThatLacksAnUndeliveredCloseShowsTheValveAsOpen` |
+| [Restore applies a cancelled close](bugs/restore-revives-failed-message.md) | The cancel reached no other node. Dropping the close would lose one that is owed. | `CloseThatWasCancelledAfterTheBackupIsAppliedAndReported` |
+| [Restore fails an owed message](bugs/restore-revives-failed-message.md) | Only the lost disk and the tables that have left the history knew of a loan. The controller may have missed it. Delivery would run a message that was reported as failed. | `OwedMessageFailsOpenlyIfTheHistoryCannotRuleOutALoan`, `FailedMessageIsNotDeliveredAfterItsLoanHasLeftTheHistory` |
+| [Evicted request id](bugs/old-open-id-runs-again.md) | A bounded flash has one state for two sets of ids. A Bloom filter ends by refusing all. | `OpenWhoseIdBothLogsHaveEvictedRunsAgainOnlyWithoutAVersion` |
+| [Retried cancel](bugs/cancel-retry-after-lost-pump-disk.md) | Only the lost disk had its id. Ignoring it would run a cancelled open. | `CancelRetriedAfterALostPumpDiskWithdrawsALaterOpenUnlessItNamesOne` |
+| [Retry at another pump](bugs/message-retry-at-another-pump.md) | Two clients may both count from 1. Farm-wide tags for every id lost a close. | `IdsThatAnotherPumpHasUsedDropNoMessageAndNoClose` |
+| [Open on its way](bugs/relay-holds-withdrawn-open.md) | The withdrawal is no faster than the open. A confirmation only moves the window to the last frame. | `OpenOnItsWayRunsAfterACloseAndThePumpShowsClosing` |
+| [Foreign controller](bugs/command-for-foreign-controller-stays-queued.md) | Another pump's summary may predate a new identity file. Trusting it failed an own controller's commands. | `OpenForAnUnheardControllerExpiresAndACloseIsOverdue` |
 | [Open near a boot](valve-compare-and-set.md) | The pump knows the controller's clock only to within a status's transit time. More samples narrow that, down to the path's latency. | `OpenWithinATransitTimeOfTheBootIsCancelledAndTheNextRuns` |
-| [Forgotten holder](move-copies-old-readings.md), [identity at the upgrade](identity-change-at-upgrade.md) | The flash names no pump. Waiting for every pump's answer lets the log evict readings that one has lost. | `ReadingsWhoseHolderIsForgottenAreCopiedUnderTheirIds`, `LogWithoutARecordedPumpGoesToTheNewIdentitysPumpWithoutAClaimOfLoss` |
-| [Reading in flight at a move](reading-in-flight-at-a-move.md) | The former pump may never answer. Every choice but the copy loses or blocks readings. | `ReadingWhoseReceiptIsLostAtAMoveReachesBothPumpsUnderOneId` |
-| [Returning disk](wrapped-log-order.md) | A backup can return at any time, and later readings have been published. | `ReadingsOfADiskThatReturnsAfterLaterOnesAreUnordered` |
-| [Send time](clock-sample-delays-first-readings.md) | Without a shared clock, a delay equals an offset. | `ErrorBoundCoversTwoDelaysWithinTheRouteEstimate` |
-| [Uninformed pump shows `closed`](lender-without-order-shows-closed.md) | It hears the same silence. A lease would delay a borrower's opens, and a relay can defeat it. The same holds for a borrower whose controller has lost the move with its disk. | `ClosedPositionIsDatedBeforeTheBorrowersOpen` |
-| [Full disk of 0.1.0 or 0.2.0](upgrade-on-a-full-disk.md) | A durable deletion needs a log, and those versions reserved nothing. | `test_upgrade_without_any_space_refuses_writes_and_loses_nothing` |
-| [Short broker stall](paused-broker-hides-wait.md) | MQTT carries no time of publication. Requiring `if_version` would break released clients. | `test_unconditional_open_that_a_close_has_overtaken_is_shown_and_ends` |
+| [Forgotten holder](bugs/move-copies-old-readings.md), [identity at the upgrade](bugs/identity-change-at-upgrade.md) | The flash names no pump. Waiting for every pump's answer lets the log evict readings that one has lost. | `ReadingsWhoseHolderIsForgottenAreCopiedUnderTheirIds`, `LogWithoutARecordedPumpGoesToTheNewIdentitysPumpWithoutAClaimOfLoss` |
+| [Reading in flight at a move](bugs/reading-in-flight-at-a-move.md) | The former pump may never answer. Every choice but the copy loses or blocks readings. | `ReadingWhoseReceiptIsLostAtAMoveReachesBothPumpsUnderOneId` |
+| [Returning disk](bugs/wrapped-log-order.md) | A backup can return at any time, and later readings have been published. | `ReadingsOfADiskThatReturnsAfterLaterOnesAreUnordered` |
+| [Send time](bugs/clock-sample-delays-first-readings.md) | Without a shared clock, a delay equals an offset. | `ErrorBoundCoversTwoDelaysWithinTheRouteEstimate` |
+| [Uninformed pump shows `closed`](bugs/lender-without-order-shows-closed.md) | It hears the same silence. A lease would delay a borrower's opens, and a relay can defeat it. The same holds for a borrower whose controller has lost the move with its disk. | `ClosedPositionIsDatedBeforeTheBorrowersOpen` |
+| [Full disk of 0.1.0 or 0.2.0](bugs/upgrade-on-a-full-disk.md) | A durable deletion needs a log, and those versions reserved nothing. | `test_upgrade_without_any_space_refuses_writes_and_loses_nothing` |
+| [Short broker stall](bugs/paused-broker-hides-wait.md) | MQTT carries no time of publication. Requiring `if_version` would break released clients. | `test_unconditional_open_that_a_close_has_overtaken_is_shown_and_ends` |
 
 ## Removed or fixed
 
 | Issue | Test of its own trigger |
 | --- | --- |
-| [Open repeats after a rollback](restored-controller-repeats-open.md) | `OpenThatRanBeforeARollbackOfTheControllerIsUnknownAndRunsOnce` |
-| [Forgotten loan](emptied-controller-forgets-loan.md) | `LendersOpenDoesNotRunAfterTheControllerHasForgottenTheLoan` |
-| [Unstored close](unstored-close-runs-again.md) | `CloseThatRanBehindAFullInboxDoesNotRunAgain` |
-| [Late report](unknown-before-the-report.md) | `OpenThatAMoveHasLeftUnknownGetsALateOutcome` |
-| [Cancelled open of an unmoved controller](unmoved-controller-cancels-open.md) | Now the rule for every boot: `OpenFromBeforeTheControllersBootIsCancelled` |
-| Losses without a gap: [both disks](lost-readings-without-gap.md), [first contact](restore-forgets-first-contact.md), [upgrade](upgrade-looks-like-another-disk.md), [unheard copy](unheard-copy-hides-gap.md), [audit](reading-overtakes-audit-of-revoked-pump.md) | `ReadingsThatBothDisksHaveLostAreOutsideTheCoverage`. The last three have only R1 in `RandomReadingTest` and `test_released_coverage.py`, because their mechanisms are gone. The readings are still lost. |
-| [Gap on two successors](gap-on-two-successors.md) | `SuccessorsReportARevokedPumpsEvictedReadingsAsTheSameRange`. Totals still must not be added. |
-| [Corrupt ledger](corrupt-ledger-names-wrong-pump.md) | `CorruptLedgerIsRepairedFromThePumpHistory` |
-| [Gaps after a restore](restore-raises-unverified-gaps.md) | `test_backup_that_lacks_a_controller_raises_no_alarm_for_another` |
-| [False loss after a theft](theft-after-revoked-pump-claims-loss.md) | `RevokedPumpWithoutReadingsRaisesNoAlarm` |
-| [Destroyed page](destroyed-newest-page.md) | `DestroyedInboxPageUsesUpTheCursorsThatThePumpHasHadAcknowledged`, `DestroyedNewestPageWithoutAHighWaterMarkIsUnverified` |
-| [Controller's cursor](controller-cursor-after-lost-disk.md), [copy before a refill](restart-before-refill-skips-readings.md) | `test_inbox_cursor_of_a_controller_survives_its_lost_disk`, `test_copy_before_the_first_refill_skips_nothing` |
-| [Copy in place](restored-copy-not-detected.md) | `test_restore_in_place_is_quarantined`; for closes it is an image |
-| [Foreign log](backup-beside-foreign-log.md), [reader](second-restore-refuses-to-start.md) | `test_log_of_a_diverged_copy_is_refused`, `test_pump_starts_while_a_reader_holds_the_crashed_database` |
+| [Open repeats after a rollback](bugs/restored-controller-repeats-open.md) | `OpenThatRanBeforeARollbackOfTheControllerIsUnknownAndRunsOnce` |
+| [Forgotten loan](bugs/emptied-controller-forgets-loan.md) | `LendersOpenDoesNotRunAfterTheControllerHasForgottenTheLoan` |
+| [Unstored close](bugs/unstored-close-runs-again.md) | `CloseThatRanBehindAFullInboxDoesNotRunAgain` |
+| [Late report](bugs/unknown-before-the-report.md) | `OpenThatAMoveHasLeftUnknownGetsALateOutcome` |
+| [Cancelled open of an unmoved controller](bugs/unmoved-controller-cancels-open.md) | Now the rule for every boot: `OpenFromBeforeTheControllersBootIsCancelled` |
+| Losses without a gap: [both disks](bugs/lost-readings-without-gap.md), [first contact](bugs/restore-forgets-first-contact.md), [upgrade](bugs/upgrade-looks-like-another-disk.md), [unheard copy](bugs/unheard-copy-hides-gap.md), [audit](bugs/reading-overtakes-audit-of-revoked-pump.md) | `ReadingsThatBothDisksHaveLostAreOutsideTheCoverage`. The last three have only R1 in `RandomReadingTest` and `test_released_coverage.py`, because their mechanisms are gone. The readings are still lost. |
+| [Gap on two successors](bugs/gap-on-two-successors.md) | `SuccessorsReportARevokedPumpsEvictedReadingsAsTheSameRange`. Totals still must not be added. |
+| [Corrupt ledger](bugs/corrupt-ledger-names-wrong-pump.md) | `CorruptLedgerIsRepairedFromThePumpHistory` |
+| [Gaps after a restore](bugs/restore-raises-unverified-gaps.md) | `test_backup_that_lacks_a_controller_raises_no_alarm_for_another` |
+| [False loss after a theft](bugs/theft-after-revoked-pump-claims-loss.md) | `RevokedPumpWithoutReadingsRaisesNoAlarm` |
+| [Destroyed page](bugs/destroyed-newest-page.md) | `DestroyedInboxPageUsesUpTheCursorsThatThePumpHasHadAcknowledged`, `DestroyedNewestPageWithoutAHighWaterMarkIsUnverified` |
+| [Controller's cursor](bugs/controller-cursor-after-lost-disk.md), [copy before a refill](bugs/restart-before-refill-skips-readings.md) | `test_inbox_cursor_of_a_controller_survives_its_lost_disk`, `test_copy_before_the_first_refill_skips_nothing` |
+| [Copy in place](bugs/restored-copy-not-detected.md) | `test_restore_in_place_is_quarantined`; for closes it is an image |
+| [Foreign log](bugs/backup-beside-foreign-log.md), [reader](bugs/second-restore-refuses-to-start.md) | `test_log_of_a_diverged_copy_is_refused`, `test_pump_starts_while_a_reader_holds_the_crashed_database` |
 
 ## Rejected as limits
 

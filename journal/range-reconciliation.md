@@ -74,4 +74,4 @@ Paired runs against the commit before both redesigns, under the same radio model
 A steady reading has the same segment and receipt as before. A successor needs one more round trip, because settled and queued messages are two ranges.
 
 Two things that 0.3.0 did are gone. It counted the readings of a controller's earlier disks when the pump lost them; they are now `unverified`. It stamped settlements with the pump's time, so the earlier boots of a replacement disk stayed ordered at a pump
-whose backup precedes that disk; send times did the same [after more than 8 restarts](wrapped-log-order.md).
+whose backup precedes that disk; send times did the same [after more than 8 restarts](bugs/wrapped-log-order.md).

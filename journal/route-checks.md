@@ -1,6 +1,6 @@
 # Routes that follow delivery
 
-**Problem.** Ten unreported [sinkholes](insider-sinkhole.md) in a cell of 3,333 nodes let 3,481 of 11,070 readings through, and no check failed, because
+**Problem.** Ten unreported [sinkholes](bugs/insider-sinkhole.md) in a cell of 3,333 nodes let 3,481 of 11,070 readings through, and no check failed, because
 an insider suspended every deadline. The frame of a 200-byte reading has no spare byte, a relay cannot verify a receipt, and devices cannot sign.
 
 **Design.** [The manual](../docs/route-checks.md) has the rules. An origin salts its own path, and a relay asks the pump directly, with a
@@ -77,7 +77,7 @@ The rows of `insiders_600` precede the last changes.
 within the spread of seeds. A cold start takes up to 170 requests. When all 8 pumps of 2,000 nodes are off for 10 minutes, frames rise by 7% and the median current from 0.30 to 0.34 mA; the backlog clears at the same time.
 
 **Random scenarios.** Of 300 from seed 9,100,000, with the new attacks and no exemption for insiders, five have late messages: 9100090 (a yard), 9100206, 9100241 and 9100297 (strips), all with thieves, and 9100140. None
-adopts late. They were not traced. Seed 1513 stays late with salts, flags and bypasses switched off; see [the strips](late-messages-on-strips.md).
+adopts late. They were not traced. Seed 1513 stays late with salts, flags and bypasses switched off; see [the strips](bugs/late-messages-on-strips.md).
 
 ## A sinkhole beside a failed pump
 

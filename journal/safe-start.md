@@ -1,6 +1,6 @@
 # Every start of a pump waits for witnesses
 
-**Problem.** A pump whose file system was rolled back [served a thief](empty-pump-serves-thief.md), because only a recognised copy was quarantined. No detector
+**Problem.** A pump whose file system was rolled back [served a thief](bugs/empty-pump-serves-thief.md), because only a recognised copy was quarantined. No detector
 can recognise an image. So every start is now treated as one, and the question became how little that can cost.
 
 | Option | Result |

@@ -1,6 +1,6 @@
 # A second control channel that a quiet field hardly pays for
 
-**Problem.** [Interference on channel 0](busy-control-channel.md) stopped the traffic and the rotation in its area. The mesh must
+**Problem.** [Interference on channel 0](bugs/busy-control-channel.md) stopped the traffic and the rotation in its area. The mesh must
 survive the loss of any 4 adjacent channels, at any strength and duty, without a shared clock.
 
 ## Options

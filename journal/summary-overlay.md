@@ -35,7 +35,7 @@ Pushing each summary over every link costs about four times the tree, so only th
 | **One echo for each pair of boots, then the sender's monotonic clock** | A lower bound that no relay can raise. It is early by the one-way delay. |
 
 So the first table for a new state counts without a round trip if it arrives during the question, and is provably at most one challenge timeout older.
-That is weaker than a challenge by that timeout, so it is [limited to questions that name their order](lockout-wrong-answers.md). Every other final answer takes a challenge.
+That is weaker than a challenge by that timeout, so it is [limited to questions that name their order](bugs/lockout-wrong-answers.md). Every other final answer takes a challenge.
 
 | How confirmations are merged | Verdict |
 | --- | --- |

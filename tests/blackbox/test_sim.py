@@ -108,7 +108,7 @@ def test_rotation_without_faults_needs_no_exemption(
     assert run_fieldmesh("sim", scenario_path).stdout.splitlines()[-1] == "every promise held"
 
 
-# A quick sample of the campaign, and seeds whose bugs journal/bugs-random-campaign.md describes.
+# A quick sample of the campaign, and the seeds of journal/bugs/bugs-random-campaign.md.
 @pytest.mark.parametrize(
     "arguments",
     [*map(str, [1, 2, 3, 4, 5, 7, 27, 134, 11320]), *(f"{seed} --moves" for seed in range(1, 13))],

@@ -166,7 +166,7 @@ TEST_F(OrderRemnantTest, OrderThatLacksTheDestroyedIdDoesNotEndTheWait) {
   EXPECT_TRUE(node->log.has_lost_orders());
 }
 
-// No search can invert the digest (journal/first-release-forgets-corrupt-order.md).
+// No search can invert the digest (journal/bugs/first-release-forgets-corrupt-order.md).
 TEST_F(AwaitedStateTest, DestroyedOrderAmongNewerIdsIsReportedAsLostUntilItIsSubmitted) {
   const Revocations lost = make_id_range(30000, 20);
   upgrade_log(0, lost);
