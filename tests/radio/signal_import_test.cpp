@@ -59,5 +59,29 @@ TEST_F(SignalImportTest, PowerOffTruncatesAnImportedFrame) {
   EXPECT_EQ(receiver_field.frames[1].size(), 1U);
 }
 
+/// Node 0 is the only receiver. Returns how many of 20 frames of node 1 it gets.
+std::size_t count_delivered_frames(bool has_interferer) {
+  const std::array<NodeIndex, 3> nodes{0, 1, 2};
+  TestField field(TestField::make_star({11, 4.5}).select_nodes(nodes, 1));
+  field.medium.power_off(1);
+  field.medium.power_off(2);
+  const TransmitRequest request = make_broadcast(1);
+  for (int count = 0; count < 20; ++count) {
+    const MediumTime start_time = field.medium.get_time() + 100us;
+    Signal signal{mac::parse_air_frame(request.frames[0]), start_time, start_time + 1ms, 1};
+    EXPECT_FALSE(field.medium.try_import_interference(signal));
+    field.medium.import_signal(signal);
+    signal.sender = 2;
+    EXPECT_TRUE(!has_interferer || field.medium.try_import_interference(signal));
+    field.run_for(5ms);
+  }
+  return field.frames[0].size();
+}
+
+TEST(InterferenceImportTest, SignalThatIsTooWeakToLockOnToStillCausesCollisions) {
+  EXPECT_GE(count_delivered_frames(/*has_interferer=*/false), 17U);
+  EXPECT_LE(count_delivered_frames(/*has_interferer=*/true), 3U);
+}
+
 }  // namespace
 }  // namespace fieldmesh::radio
