@@ -32,6 +32,9 @@ The shorter pause after a forged frame alone took that p99 from 1.88 to 0.62 s. 
 
 **Not kept.** An early status to every neighbour that was not overheard: 9 requests per node, because a node hears only half of its neighbours' broadcasts.
 
+**What remains.** In `false_wake_300`, 9 later rotations on 3 seeds took 1.0 to 1.7 s, but the first ones 1.2, 2.5 and 3.0 s, and 2.7 s on a fourth seed of an earlier commit. They start 10 s after the attack. On the small strip,
+such nodes sat among several attackers and had moved to channel 8, before any beacon had told their neighbours. A beacon at the start of a jam might remove that; it was not built.
+
 ## The charge of a rotation
 
 It had risen from 13 to 18 mC a node at 40,000 nodes. The probable cause is the last repair. Its statuses go to the neighbours that are still silent 0.55 s after a node's offer, and in that field

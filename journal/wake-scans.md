@@ -27,7 +27,7 @@ Rows are cumulative. Left: the last adoption in three rotations on 900 nodes, a 
 The first three rows are one seed, and the right column varies by a factor of four between seeds. I did not find the cause of the last row's loss. The thief's strobes
 last one sample interval, so its pauses have halved too; and a jam of short frames is no tone, so some nodes may not detect it.
 
-[A later entry](late-adoptions.md) removes the slow rotations. With those changes, and those to [the second channel](bugs/yard-under-interference-is-late.md) and to full relays, the reading p99 of the 3,333 nodes below is 2.0 to 6.3 s (4 seeds).
+[A later entry](late-adoptions.md) removes the slow rotations. With those changes, and those to [the second channel](bugs/yard-under-interference-is-late.md) and to full relays, the reading p99 of the 3,333 nodes below was 2.0 to 6.3 s (4 seeds). The worst seed gave 11.5 s at `b734e895`, with 3 late messages.
 
 With the last row and 3 seeds, 3,333 nodes had a reading p99 of 17 to 27 s, and 44 to 81 late messages. On 3,000 nodes with 300 attackers, 11 of 12 rotations
 took at most 2.9 s, and one 6.2 s. With the final key, 8 rotations on 2 other seeds took 1.5 to 2.2 s. The attackers hold the median current at 3.5 mA (2.9 mA with one channel and long samples, on 900 nodes).
