@@ -40,6 +40,9 @@ Each is one seed unless stated. The old pacing stopped at a backlog of 5, just w
 each sent three pages to date their readings. A standby's copies now wait for no such page, and the controller asks for its origin at the next periodic check. Asking with the first keepalive put
 170 control segments a second just before the traffic of the cold start.
 
+A valve campaign found a standby that had lost its record and solicited the controller for ever. Answering every solicitation of a standby also failed the messages that wait there
+for a new identity file, which four black-box tests forbid. The pump now asks for the exchange only if it holds nothing but closes.
+
 The 260 s of [the earlier entry](shared-overload.md) did not recur on seed 1 of `pump_failure`: `baf11e8c` took 103 s there.
 
 ## Result
@@ -50,6 +53,8 @@ The 260 s of [the earlier entry](shared-overload.md) did not recur on seed 1 of 
 | `cold_start_13333`, reading p99; seed 1 | 95 s | **5.5 s** | 5 s |
 | `long_pump_outage`, backlog; seed 1 | 192 s | **197 s** | 150 s |
 
+- **Seed 5 misses the target later on.** In a run through the pump's return, 12 of 88,851 readings were late, the slowest after 175 s; none was lost. Two traced controllers waited 74 and 105 s between two readings, one of them for a receipt.
+  With one message at a time, a lost receipt stops the backlog.
 - In the failover, the standby's own slowest reading took 10, 28 and 29 s, close to its deadline of 30 s. Receipts for the guests can take over 20 s, so probes are up to 45% of their packets. That was not traced.
   Before the withdrawal, and with the [early refusal](shared-overload.md) that was not kept, seed 3 had taken 181 s.
 - The handshakes of the cold start end after 110 s. What remains is 150 keepalives a second at the start of the traffic, beside 444 readings at a pump that takes 590.

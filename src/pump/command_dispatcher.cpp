@@ -288,6 +288,14 @@ Instant CommandDispatcher::send_next_segment(PumpSession& session) {
     const SegmentType type = is_standby ? SegmentType::kDownValve : SegmentType::kSolicitation;
     std::ignore = context_.network.send_segment(controller, Bytes<1>{to_underlying(type)},
                                                 SegmentPriority::kExpedited);
+    // A pump without a record may be a standby that has lost it. The page that this causes ends
+    // the close. It would also fail other commands, which may be waiting for a new identity file.
+    if (!session.get_record() && session.get_sender().get_queued_count() == 0 &&
+        !valve.get_sender().has_queued_open()) {
+      std::ignore = context_.network.send_segment(controller,
+                                                  Bytes<1>{to_underlying(SegmentType::kDownValve)},
+                                                  SegmentPriority::kExpedited);
+    }
     return now + session.take_solicitation_interval();
   }
   if (is_request_due) {

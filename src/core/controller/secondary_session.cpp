@@ -29,9 +29,7 @@ SecondarySession::SecondarySession(const TransportContext& context, const FlashM
 void SecondarySession::handle_segment(NodeId origin, ByteView segment) {
   const SegmentType type = get_segment_type(segment);
   const bool has_close = type == SegmentType::kDownValve;
-  // A standby that has lost its record takes itself for the owner, until a page corrects that.
-  const bool is_solicited = type == SegmentType::kSolicitation && is_listed_standby(origin);
-  if (has_close || is_solicited || type == SegmentType::kInventoryRequest)
+  if (has_close || type == SegmentType::kInventoryRequest)
     handle_exchange_request(origin, has_close);
   if (!is_active() || origin != context_.pump_id || !is_former_pump(origin)) return;
   if (type == SegmentType::kReject) return session_.handle_reject(segment);
