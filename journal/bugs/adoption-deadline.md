@@ -79,4 +79,4 @@ the flood, and no check of hellos, however cheap, sees a frame that was not rece
 ## A weak link under interference
 
 In random scenario 810034, a cluster of 33 nodes misses an order and then never adopts it. Its only links to the rest are 266 to 269 m long, at a range of 268 m, and their node has restarted.
-Interference of 7 dB on channels 0 to 3 lasts for the whole run. The cause was not traced, and there is no test.
+Interference of 7 dB on channels 0 to 3 lasts for the whole run. It adopts since [failing handshakes search the second control channel](../second-control-channel.md).
