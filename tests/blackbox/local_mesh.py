@@ -51,6 +51,12 @@ def wait_until(condition: Callable[[], T], timeout_s: float = TIMEOUT_S) -> T:
     return value
 
 
+def pause_process(process: subprocess.Popen) -> None:
+    """Returns once every thread has stopped. On a busy host, that is later than the signal."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+
+
 def find_free_port(socket_type: int = socket.SOCK_STREAM) -> int:
     """Returns a loopback port that no concurrent test takes, even while its server is stopped."""
     for port in random.sample(WORKER_PORTS, len(WORKER_PORTS)):

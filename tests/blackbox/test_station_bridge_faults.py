@@ -12,7 +12,7 @@ import pytest
 import test_station_mqtt
 from delayed_link import DelayedLink
 from faulty_disk import LIBRARY_PATH, FaultyDisk
-from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
+from local_mesh import PUMP, RELAY, TIMEOUT_S, pause_process, wait_until
 from test_broker_configuration import ShippedBroker
 from test_station_http import get_metrics
 from test_station_mqtt import DEVICE_TOPIC
@@ -255,7 +255,7 @@ def test_open_that_waited_for_a_paused_station_expires_or_is_superseded(station,
     broker.wait_for_bridge()
     for fields, has_later_close, code in (({"expiry_s": 2}, False, "expired"),
                                           ({}, True, "superseded")):
-        station.process.send_signal(signal.SIGSTOP)
+        pause_process(station.process)
         publish_valve_command(station, broker, action="open", duration_s=600, **fields)
         if has_later_close:
             station.mesh.connect_client(PUMP).call_method("valve_close", controller=RELAY)
@@ -268,7 +268,7 @@ def test_open_that_waited_for_a_paused_station_expires_or_is_superseded(station,
 def test_open_on_a_connection_that_the_broker_has_ended_is_discarded(station, broker):
     broker.start_bridge()
     broker.wait_for_bridge()
-    station.process.send_signal(signal.SIGSTOP)
+    pause_process(station.process)
     publish_valve_command(station, broker, action="open", duration_s=600)
     wait_for_state(broker, b"offline")
     station.process.send_signal(signal.SIGCONT)

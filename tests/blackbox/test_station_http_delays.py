@@ -2,7 +2,6 @@
 
 import http.client
 import json
-import os
 import signal
 import socket
 import time
@@ -10,15 +9,10 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from local_mesh import PUMP, RELAY, wait_until
+from local_mesh import PUMP, RELAY, pause_process, wait_until
 
 VALVE_PATH = f"controllers/{RELAY}/valve"
 OPEN = {"action": "open", "duration_s": 600}
-
-
-def pause_process(process):
-    process.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
 
 
 def connect_socket(station):
@@ -80,7 +74,7 @@ def test_commands_run_in_order_of_arrival_after_a_pause(station):
     station.start_server()
     with closing(station.create_connection()) as early_connection:
         early_connection.connect()
-        station.process.send_signal(signal.SIGSTOP)
+        pause_process(station.process)
         connections = [
             start_post(station, "valves", action="open", duration_s=duration_s, block="North")
             for duration_s in range(1, 10)
@@ -99,7 +93,7 @@ def test_command_that_waited_does_not_override_a_later_close(local_mesh, station
     station.update_site(RELAY, block="North")
     station.start_server()
     station.post_json(path, id="stored", **OPEN, **group)
-    station.process.send_signal(signal.SIGSTOP)
+    pause_process(station.process)
     retry = start_post(station, path, id="stored", **OPEN, **group)
     bodies = (OPEN, {"action": "cancel"})
     connections = [start_post(station, path, **body, **group) for body in bodies]
@@ -116,7 +110,7 @@ def test_open_in_the_listen_backlog_does_not_override_a_later_close(station):
     station.start_server()
     early_connection = station.create_connection()
     early_connection.connect()
-    station.process.send_signal(signal.SIGSTOP)
+    pause_process(station.process)
     for _ in range(300):
         with connect_socket(station) as connection:
             connection.sendall(b"GET /api/v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n")
@@ -143,7 +137,7 @@ def test_open_in_a_short_pause_is_superseded_by_an_immediate_close(local_mesh, s
 
 def test_expiry_counts_from_the_arrival(station):
     station.start_server()
-    station.process.send_signal(signal.SIGSTOP)
+    pause_process(station.process)
     expiries = ({"expiry_s": 2}, {})
     connections = [start_post(station, VALVE_PATH, **OPEN, **expiry) for expiry in expiries]
     time.sleep(2.5)
