@@ -62,3 +62,6 @@ A close that is sent while the pump waits stores a record of that controller, so
 and whether one has shown the loss of the disk. Its first version was written only at the start, and an independent test found the pump that begins to wait later.
 
 **Cost.** A new pump with a list of more than a week, or one of 0.3.0, serves only from its eighth controller, a majority or another pump on, unless it gets a new list.
+
+**Left to try.** Without a site list, the pump still serves a thief, and a lost disk takes the list with it unless `--sites` names another path. A date of issue in the pump's identity could decide that case, at the cost that
+the only controller of an old farm needs `confirm-restore`.
