@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(fieldmesh VERSION 0.3.0 LANGUAGES CXX
+project(fieldmesh VERSION 0.4.0 LANGUAGES CXX
         DESCRIPTION "Encrypted radio mesh for irrigation controllers")
 
 option(FIELDMESH_BUILD_HOST "Build the programs and host libraries, not only fieldmesh::core"

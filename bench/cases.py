@@ -105,7 +105,8 @@ ROTATION_CASES = [
     Case(
         "full_40000",
         (
-            figures.ADOPTION.with_target(2, median_target=1.5),
+            figures.ADOPTION.with_target(1),
+            figures.LOCKOUT.with_target(5),
             *DISTANCE_FIGURES,
             *COST_FIGURES,
             *list_traffic_figures(1),
@@ -119,7 +120,12 @@ ROTATION_CASES = [
         ),
     ),
     Case(
-        "rotation_active_thief", (*list_rotation_figures(3), figures.FLOW_RESTORED.with_target(10))
+        "rotation_active_thief",
+        (
+            *list_rotation_figures(1.5),
+            figures.LOCKOUT.with_target(8),
+            figures.FLOW_RESTORED.with_target(10),
+        ),
     ),
     Case(
         "rotation_racing_thief",
@@ -136,10 +142,13 @@ ROTATION_CASES = [
     ),
     Case("rotation_50_ids", list_rotation_figures(4)),
     Case("rotation_1000_ids", list_rotation_figures(7)),
-    Case("rotation_lossy", list_rotation_figures(3)),
+    Case("rotation_lossy", (*list_rotation_figures(1.5), figures.LOCKOUT.with_target(8))),
     Case("rotation_mass_crash", (*list_rotation_figures(3), figures.FLOW_RESTORED.with_target(4))),
     Case("split_40000", (figures.HEAL_ADOPTION.with_target(4),)),
     Case("rotation_100000", list_rotation_figures(3), max_seed_count=3),
+    Case("strip_control", (figures.ADOPTION, figures.HOP_COUNT, figures.READING_LATENCY)),
+    Case("strip_loss_30", (figures.ADOPTION, figures.READING_LATENCY)),
+    Case("tenth_year", (figures.ADOPTION.with_target(1.5), figures.READING_LATENCY)),
     Case("standin_1000", list_rotation_figures(0.7)),
     Case(
         "standin_1000_processes",
@@ -194,6 +203,68 @@ TRAFFIC_CASES = [
         for name in ("pump_replaced", "pump_lent")
     ),
     Case("depot", (figures.ADOPTION.with_target(15), figures.READING_LATENCY)),
+    Case("cold_start_13333", (figures.READING_LATENCY.with_target(5),)),
+    Case("pump_failure", (figures.SLOWEST_READING.with_target(120), figures.ADOPTION)),
+    Case(
+        "update_40000",
+        (
+            figures.UPDATE_STAGED.with_target(600),
+            figures.MEAN_UPDATE_CHARGE.with_target(200),
+            figures.P99_UPDATE_CHARGE.with_target(200),
+            figures.READING_LATENCY.with_target(3),
+            figures.ADOPTION.with_target(3),
+        ),
+        max_seed_count=3,
+    ),
+]
+
+DELIVERY_UNDER_ATTACK_FIGURES = (
+    figures.READING_LATENCY.with_target(30),
+    figures.COMMAND_LATENCY.with_target(30),
+    figures.SLOWEST_READING.with_target(60),
+    figures.SLOWEST_COMMAND.with_target(60),
+)
+
+ATTACK_CASES = [
+    Case("sinkholes_10", DELIVERY_UNDER_ATTACK_FIGURES),
+    *(
+        Case(name, (figures.ADOPTION.with_target(3), figures.READING_LATENCY))
+        for name in ("second_thief", "false_wake_300")
+    ),
+    Case(
+        "interference_at_pump",
+        (figures.ADOPTION.with_target(3), figures.READING_LATENCY.with_target(5)),
+    ),
+    Case("transmitters_at_pump", (figures.READING_LATENCY.with_target(15), figures.ADOPTION)),
+    Case(
+        "two_networks", (figures.ADOPTION.with_target(1.5), figures.READING_LATENCY.with_target(2))
+    ),
+]
+
+DISTRICT_CASES = [
+    Case(
+        "district_100000",
+        (
+            figures.ADOPTION.with_target(4),
+            figures.LOCKOUT.with_target(15),
+            figures.READING_LATENCY.with_target(5),
+            figures.COMMAND_LATENCY,
+            figures.CHARGE_PER_NODE,
+            figures.PEAK_MEMORY.with_target(12 * 1024),
+        ),
+        max_seed_count=3,
+    ),
+    Case(
+        "district_tenth_year",
+        (
+            figures.ADOPTION.with_target(10),
+            figures.LOCKOUT,
+            figures.READING_LATENCY,
+            figures.SLOWEST_READING.with_target(120),
+            figures.COMMAND_LATENCY,
+        ),
+        max_seed_count=3,
+    ),
 ]
 
 ENERGY_CASES = [
@@ -225,6 +296,7 @@ ENERGY_CASES = [
         )
         for name in ("steady_synchronized", "steady_lossy")
     ),
+    Case("all_pumps_off", (figures.MEDIAN_CURRENT.with_target(0.15), figures.REFUSALS)),
     Case("lifetime", LIFETIME_FIGURES, command=Command.LIFETIME),
     Case(
         "lifetime_known_signals",
@@ -289,6 +361,8 @@ ALWAYS_ON_CASES = [
 TABLES = {
     "Rotation": ROTATION_CASES,
     "Traffic": TRAFFIC_CASES,
+    "Attacks": ATTACK_CASES,
+    "District": DISTRICT_CASES,
     "Energy": ENERGY_CASES,
     "Long runs": [
         Case("one_day", (figures.ADOPTION, figures.PEAK_MEMORY)),

@@ -118,6 +118,7 @@ def define_failure_count(label: str, select_checks: Callable[[set[str]], set[str
 
 VIOLATIONS = Figure("Violations", lambda report: sum(report["violation_counts"].values()), target=0)
 ADOPTION = define_maximum("Last adoption (s)", "rotations.adoption_s.max")
+LOCKOUT = define_maximum("Lockout answer at every pump (s)", "rotations.lockout_s")
 HEAL_ADOPTION = Figure("One key after the heal (s)", get_heal_adoption_s)
 FLOOR = define_maximum("Store-and-forward floor (s)", "rotations.floor_s")
 HOP_COUNT = define_maximum("Hops", "rotations.max_hop_count")
@@ -134,6 +135,8 @@ RETIREMENT = Figure(
 )
 FORMATION = define_maximum("Routes after the cold start (s)", "formation_s")
 READING_LATENCY = define_maximum("Reading p99 (s)", "readings.latency_s.p99")
+SLOWEST_READING = define_maximum("Slowest reading (s)", "readings.latency_s.max")
+SLOWEST_COMMAND = define_maximum("Slowest command (s)", "commands.latency_s.max")
 COMMAND_LATENCY = define_maximum("Command p99 (s)", "commands.latency_s.p99")
 ROTATION_LATENCY = define_maximum(
     "Reading or command p99 during the rotation (s)",
@@ -197,6 +200,9 @@ THIEF_CURRENTS = tuple(
 FLASH_LIFE = Figure(
     "Flash life (years)", lambda report: report["flash"]["min_life_years"], is_higher_better=True
 )
+UPDATE_STAGED = define_maximum("Last node has the image (s)", "updates.staged_s.max")
+MEAN_UPDATE_CHARGE = define_maximum("Update charge, mean (mC)", "updates.charge_mc_per_node")
+P99_UPDATE_CHARGE = define_maximum("Update charge, p99 (mC)", "updates.node_charge_mc.p99")
 FRAME_COUNT = define_maximum("Frames in the run", "radio.frame_count")
 WALL_TIME = define_maximum("Simulator wall time (s)", "wall_time_s")
 PEAK_MEMORY = define_maximum("Simulator memory (MiB)", "peak_rss_mib")
