@@ -36,8 +36,8 @@ endforeach()
 
 # These spend most of their compile time on the same templates of CLI11, Asio, fmt and JSON.
 set_target_properties(fieldmesh fieldmesh-station fieldmesh_authority fieldmesh_client
-  fieldmesh_cluster fieldmesh_daemon fieldmesh_harness fieldmesh_host fieldmesh_station
-  fieldmesh_station_service PROPERTIES UNITY_BUILD ${FIELDMESH_UNITY_BUILD})
+  fieldmesh_cluster fieldmesh_daemon fieldmesh_harness fieldmesh_host fieldmesh_pump_store
+  fieldmesh_station PROPERTIES UNITY_BUILD ${FIELDMESH_UNITY_BUILD})
 
 if(PROJECT_IS_TOP_LEVEL)
   add_subdirectory(packaging)

@@ -6,9 +6,10 @@ JOBS := $(shell awk -v cores="$$(nproc)" '/^MemAvailable:/ { jobs = int($$2 / 20
 CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
 # The black-box tests mostly wait for timers. With 16 workers, the longest test sets the duration.
 PYTEST := /usr/bin/python3 -m pytest --numprocesses $$((2 * $(JOBS))) --maxprocesses 16
-SANITIZED_BLACKBOX_TESTS := $(patsubst %,tests/blackbox/test_%.py,authority daemon local_socket \
-                              medium online_commands serial_radio station_data station_http \
-                              station_mqtt valves)
+SANITIZED_BLACKBOX_TESTS := $(patsubst %,tests/blackbox/%.py,authority/test_authority \
+  cli/test_online_commands cli/test_valves daemon/test_daemon daemon/test_local_socket \
+  daemon/test_serial_radio harness/test_medium station/test_station_data \
+  station/test_station_http station/test_station_mqtt)
 FUZZ_SECONDS := 300
 FOR_EACH_FUZZ_TARGET := targets=$$(build/fuzz/bin/fieldmesh_fuzz) && echo "$$targets" | \
                         xargs -P $(JOBS) -I TARGET

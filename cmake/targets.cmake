@@ -36,12 +36,16 @@ function(fieldmesh_add_library name)
   target_link_libraries(fieldmesh_${name} PUBLIC ${ARG_LINK})
 endfunction()
 
-# fieldmesh_add_test(NAME [LINK libraries...]) builds one GoogleTest program from the .cpp files
-# of the current directory. Suites with "Heavy" in their name get the label heavy, and `make test`
-# runs them in the release build instead of under the sanitizers.
+# fieldmesh_add_test(NAME [DIRECTORIES paths...] [LINK libraries...]) builds one GoogleTest program
+# from the .cpp files of DIRECTORIES, by default the current one. Suites with "Heavy" in their name
+# get the label heavy, and `make test` runs them in the release build instead of under the sanitizers.
 function(fieldmesh_add_test name)
-  cmake_parse_arguments(ARG "" "" "LINK" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  cmake_parse_arguments(ARG "" "" "DIRECTORIES;LINK" ${ARGN})
+  if(NOT ARG_DIRECTORIES)
+    set(ARG_DIRECTORIES .)
+  endif()
+  list(TRANSFORM ARG_DIRECTORIES APPEND /*.cpp OUTPUT_VARIABLE patterns)
+  file(GLOB sources CONFIGURE_DEPENDS ${patterns})
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)

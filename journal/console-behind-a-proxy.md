@@ -22,4 +22,4 @@ The origin's name must still be an allowed host, so DNS rebinding through a prox
 proxy does hide the name of a plain `GET`, as it always did; the example passes the name on. A script module can have no custom
 header, so for the static files, which hold no data of the farm, an allowed name in `Origin` is enough.
 
-**Test.** `tests/blackbox/test_station_proxy.py` runs Chromium through the shipped example and three reduced forms of it.
+**Test.** `tests/blackbox/station/test_station_proxy.py` runs Chromium through the shipped example and three reduced forms of it.

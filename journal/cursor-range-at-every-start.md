@@ -24,4 +24,4 @@ socket now always needs its boot, or a read on that connection.
 The metric `received_messages_total` was the last cursor, which a restore lowers. It now counts from the last loss of the disk. Counting from the daemon's start was tried first. It needs no detection, but it broke the
 clients that expect the total to survive a restart. After a rollback to an image, a scrape between the confirmation of the pump and the first refill still sees a lower total.
 
-**Tests.** `tests/blackbox/test_station_cursors.py` and `ReadingCursorTest`.
+**Tests.** `tests/blackbox/station/test_station_cursors.py` and `ReadingCursorTest`.

@@ -57,4 +57,4 @@ No request failed in either version. A close still shares the node's one thread 
 - Sharing hid the mutex from the 16 equal requests. Sixteen different ones still took 4.2 to 4.8 s, and 1.4 to 2.0 s without
   the statistics (three runs each).
 
-**Tests.** `tests/blackbox/test_station_http_protocol.py`, `test_station_http_delays.py` and `tests/station/request_queue_test.cpp`.
+**Tests.** `tests/blackbox/station/test_station_http_protocol.py`, `test_station_http_delays.py` and `tests/station/request_queue_test.cpp`.

@@ -62,7 +62,7 @@ dated in the future and has opened nothing is now deleted. A host that starts in
 
 ## The check under kills
 
-`pytest -s tests/blackbox/benchmark_irrigation.py -k kills` runs three steps on 3 pumps and 120 controllers, with 10% loss and a limit of 8. It kills an open controller, the busiest relay and a pump.
+`pytest -s tests/blackbox/benchmarks/benchmark_irrigation.py -k kills` runs three steps on 3 pumps and 120 controllers, with 10% loss and a limit of 8. It kills an open controller, the busiest relay and a pump.
 The controllers' logs showed at most 7 valves open on each pump and none outside its batch; 119 were `watered` and the killed one `partial`. The export's 121 rows matched the logs.
 
 ## Why a watering ended

@@ -11,4 +11,4 @@ encoding of an old passphrase was rejected: each guess costs a key derivation, a
 
 **Cost.** A wrong passphrase that is not in NFKC takes two derivations.
 
-**Tests.** `tests/blackbox/test_passphrases.py`, with four authorities that 0.3.0 has created.
+**Tests.** `tests/blackbox/authority/test_passphrases.py`, with four authorities that 0.3.0 has created.

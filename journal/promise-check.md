@@ -1,6 +1,6 @@
 # The independent promise check
 
-A model that had written none of the code listed the promises and wrote `tests/audit/promise_check`,
+A model that had written none of the code listed the promises and wrote `tests/promise_check`,
 which shares no code with `src/harness`. It then also wrote the fixes of round 1.
 
 ## Promises
@@ -116,7 +116,7 @@ among seeds 301 to 306, only 301 had a valve open at that moment.
 | 301 (66), 303 (82), 304 (42), 306 (98), 307 (122), 308 (82), 310 (26) | low | 2.0 s | 50 to 80 s | Passed |
 | 302 (66), 305 (82), 309 (30) | always on | 0.75 s | 50 to 60 s | Passed |
 
-Two new scenarios are in `tests/audit/promise_check/scenarios`. Both passed in `sim`, and
+Two new scenarios are in `tests/promise_check/scenarios`. Both passed in `sim`, and
 `three_way_partition.toml` in `cluster run`. `cluster run` refuses a corrupt disk, so the last event of
 `strip_with_thief.toml` became an empty disk. On 5fbe1b1 that version passed in `cluster run`, both
 passed on seeds 8111 to 8122 in `sim`, and `split_and_heal.toml` on seeds 8131 to 8133.

@@ -22,4 +22,4 @@ A pump that started with orders but no key announced the provisioned key of epoc
 the previous one determines can. Two histories then agree once in 2,048 times, and an unrelated log passes once in 4,096, where a counter always caught an old copy of the same history.
 Each start also empties the log, because two copies of a running pump would otherwise continue the same generation.
 
-**Tests.** `tests/blackbox/test_restore_command.py` kills the command at each `fsync` and each rename. `test_log_of_a_diverged_copy_is_refused`.
+**Tests.** `tests/blackbox/station/test_restore_command.py` kills the command at each `fsync` and each rename. `test_log_of_a_diverged_copy_is_refused`.

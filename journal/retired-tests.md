@@ -3,7 +3,7 @@
 The case tests of 0.3.0 asserted inferences that no longer exist. Each must map to an invariant ([R1 to R5](../docs/transport.md#invariants),
 [V1 to V4](../docs/valves.md#invariants)) or a [limit](../docs/limits.md), and a changed fault test must be as strict as before.
 The verdicts are from a model review of the difference from `4c7dd4c`. It read the random tests in full, and mapped the deleted case tests by name and group.
-It only sampled the rewrite of `tests/audit/promise_check`; [a second review](#second-review) covers that.
+It only sampled the rewrite of `tests/promise_check`; [a second review](#second-review) covers that.
 
 ## Mapping
 

@@ -38,4 +38,4 @@ revocation had split a sparse field. The checker now counts such a pump as cut o
 
 Messages wait like opens, because they are meant for an honest controller.
 
-**Tests.** `SafeStartTest`, `SafeStartQuorumTest` and `tests/blackbox/test_outdated_pump.py`.
+**Tests.** `SafeStartTest`, `SafeStartQuorumTest` and `tests/blackbox/daemon/test_outdated_pump.py`.

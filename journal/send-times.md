@@ -24,7 +24,7 @@ whole backlog by 20 s. So the stored estimate wins for 8 samples, unless the two
 minutes. Using the controller's copy of wall time directly was rejected, because a session lasts up to 23
 days, which is 160 s of drift at 80 ppm.
 
-`tests/transport/send_time_test.cpp` holds each time to 1 s across a ten-hour outage, restarts of either
+`tests/pump/send_time_test.cpp` holds each time to 1 s across a ten-hour outage, restarts of either
 end, a refill of three boots and clock steps. Its clocks do not drift. On 20 real processes, the errors of
 114 readings were between -0.61 and +0.33 s.
 

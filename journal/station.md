@@ -1,7 +1,7 @@
 # The station's interfaces
 
 A pump's radio queues 8 frames, which is 72 ms of readings, while an export or a backup of one day
-takes many seconds. The figures below are single runs of `tests/blackbox/benchmark_station.py` on a
+takes many seconds. The figures below are single runs of `tests/blackbox/benchmarks/benchmark_station.py` on a
 shared machine with a load average of 30 to 100, so small differences mean nothing.
 
 ## A separate process

@@ -24,13 +24,13 @@ HOST_DEPENDENCIES = {
     "firmware": "crypto radio",
     "client": "host",
     "authority": "crypto host pump",
-    "station": "client crypto host pump",
-    "station/service": "client crypto host pump radio station",
-    "daemon": "client crypto host pump radio station",
-    "harness": "authority client crypto daemon flash host pump radio station",
+    "pump_store": "client crypto host pump",
+    "station": "client crypto host pump pump_store radio",
+    "daemon": "client crypto host pump pump_store radio",
+    "harness": "authority client crypto daemon flash host pump pump_store radio",
     "cli": "authority client crypto host",
     "cli/harness": "authority cli client crypto harness host radio",
-    "cli/station": "cli client crypto host station station/service",
+    "cli/station": "cli client crypto host pump_store station",
 }
 
 

@@ -23,4 +23,4 @@ while the node still waited kept it afterwards, and got the key. `missing_orders
 **Cost.** Until the order or a cumulative one arrives, a pump serves 1 in 256 honest controllers less for each ambiguous bucket, and
 a neighbour in such a bucket keeps querying for the key. `orders` is refused meanwhile.
 
-**Test.** `AbandonedOrderTest` and `IdentifiedIdTest` in `tests/mesh/epoch/state_floor_test.cpp`.
+**Test.** `AbandonedOrderTest` and `IdentifiedIdTest` in `tests/core/epoch/state_floor_test.cpp`.

@@ -20,4 +20,4 @@ bridge rewinds only to that checkpoint. Without a will, or with a checkpoint of 
 **Cost.** Up to 10 small publications a second while readings flow. An installed access list needs one more line. Without it the
 bridge works as before, with this bug.
 
-**Tests.** `tests/blackbox/test_station_bridge_resume.py` and `tests/station/publish_progress_test.cpp`.
+**Tests.** `tests/blackbox/station/test_station_bridge_resume.py` and `tests/station/publish_progress_test.cpp`.

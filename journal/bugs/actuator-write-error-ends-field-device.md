@@ -9,4 +9,4 @@ written for 2 s while a close arrived.
 
 **Cost.** While the actuator fails, no reading is sent and only SIGKILL ends the program.
 
-**Test.** `test_close_is_repeated_after_a_write_error` in `tests/blackbox/test_field_device.py`.
+**Test.** `test_close_is_repeated_after_a_write_error` in `tests/blackbox/distribution/test_field_device.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** Its metric is absent meanwhile.
 
-**Test.** `tests/blackbox/test_station_monitoring.py`.
+**Test.** `tests/blackbox/station/test_station_monitoring.py`.

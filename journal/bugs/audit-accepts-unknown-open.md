@@ -8,4 +8,4 @@
 
 **Failed attempt.** Requiring `unknown` for each open that the inbox shows as unconfirmed failed seeds of `ValveFaultTest` in which the valve was open in that step.
 
-**Tests.** The cases with `UNKNOWN` in `tests/blackbox/test_promise_check.py`.
+**Tests.** The cases with `UNKNOWN` in `tests/blackbox/harness/test_promise_check.py`.

@@ -9,4 +9,4 @@
 | A passphrase of three euro signs was accepted | Bytes were counted | Composed code points are counted; existing passphrases still open |
 
 **Tests.** `test_withdrawal_does_not_exceed_the_pump_limit`, `test_return_can_be_signed_again` and
-`test_passphrase_length_counts_characters` in `tests/blackbox/test_authority_repetition.py`.
+`test_passphrase_length_counts_characters` in `tests/blackbox/authority/test_authority_repetition.py`.

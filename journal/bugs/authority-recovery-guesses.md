@@ -18,4 +18,4 @@ repeated by hand. See [the refusal that precedes it](restored-authority-stale-re
 symptoms, so it is now refused. With `authority recover` added after the restore, both pass, as an independent test confirmed.
 
 **Test.** `test_recovery_gives_back_devices_keys_pumps_and_orders` in
-`tests/blackbox/test_authority_recovery.py`.
+`tests/blackbox/authority/test_authority_recovery.py`.

@@ -11,4 +11,4 @@ whenever its pump's boot tag changes, which covers a rolled-back disk image that
 
 **Cost.** Two queries or more from each such controller after a restart of its pump.
 
-**Test.** `tests/transport/holder_test.cpp`: `RollbackToTheSamePositionRepeatsTheBackfill`.
+**Test.** `tests/pump/holder_test.cpp`: `RollbackToTheSamePositionRepeatsTheBackfill`.

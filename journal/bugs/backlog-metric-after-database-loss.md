@@ -8,4 +8,4 @@
 
 **Cost.** One more request to the daemon.
 
-**Test.** `tests/blackbox/test_station_bridge_faults.py`.
+**Test.** `tests/blackbox/station/test_station_bridge_faults.py`.

@@ -8,4 +8,4 @@ only for `sites.json`.
 **Fix.** `export` uses the backup's list as long as no pump has started on that directory. After a start, the list may lack a
 replacement, and `--site` would omit that device's readings.
 
-**Test.** `tests/blackbox/test_restore.py`: `test_export_uses_the_site_list_of_a_backup_until_a_pump_starts_on_it`.
+**Test.** `tests/blackbox/daemon/test_restore.py`: `test_export_uses_the_site_list_of_a_backup_until_a_pump_starts_on_it`.

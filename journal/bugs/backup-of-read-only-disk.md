@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/blackbox/test_damaged_database.py`: `test_backup_of_a_read_only_disk_after_a_crash`, which also checks that a truncated file is still refused.
+**Test.** `tests/blackbox/daemon/test_damaged_database.py`: `test_backup_of_a_read_only_disk_after_a_crash`, which also checks that a truncated file is still refused.

@@ -7,4 +7,4 @@
 **Fix.** Where the flag is invalid, a hard link gives the same guarantee. Links alone would fail on FAT.
 
 **Test.** `test_backup_is_written_on_a_file_system_without_exclusive_renames` in
-`tests/blackbox/test_authority_repetition.py`.
+`tests/blackbox/authority/test_authority_repetition.py`.

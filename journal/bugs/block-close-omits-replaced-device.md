@@ -9,4 +9,4 @@ its order reached the pump, `valve close --block` left the old device's valve op
 
 **Cost.** If that device is dead, `--wait` fails until the order is submitted.
 
-**Test.** `tests/blackbox/test_group_coverage.py`: `test_close_of_a_block_reaches_a_replaced_device_until_it_is_revoked`.
+**Test.** `tests/blackbox/cli/test_group_coverage.py`: `test_close_of_a_block_reaches_a_replaced_device_until_it_is_revoked`.

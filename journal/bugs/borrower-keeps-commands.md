@@ -39,5 +39,5 @@ recorded (`BorrowerThatMissedTheLoanFailsACommandThatFollowsTheReturn`). Such a 
 
 **Fourth round.** A test of the third round's fix found that an authority from 0.2.0 has no record of earlier roster changes, and so took a real return for
 a redundant one. The borrower showed `opening`, and the open did not run. The authority now records each controller that it issues, and calls
-no entry of any other redundant (`tests/blackbox/test_upgraded_authority.py`). For a controller from before the upgrade, the end of a move to its own pump
+no entry of any other redundant (`tests/blackbox/released/test_upgraded_authority.py`). For a controller from before the upgrade, the end of a move to its own pump
 therefore counts as a return, if that pump has neither heard it nor a site list.

@@ -12,5 +12,5 @@ emptied.
 
 **Cost.** service.db has version 2. While saves fail, pruning stops at the last saved position.
 
-**Test.** `tests/blackbox/test_station_bridge_faults.py`, with a locked and a damaged file. No test injects a failed
+**Test.** `tests/blackbox/station/test_station_bridge_faults.py`, with a locked and a damaged file. No test injects a failed
 fsync into this file.

@@ -9,5 +9,5 @@ a low disk, a cancel answered `storage_failure`, and the open was cancelled all 
 
 **Cost.** A row for each cancel with an id.
 
-**Test.** `tests/transport/valve_state_test.cpp`: `CancelThatCannotBeStoredHasNoEffect`;
-`tests/blackbox/test_valve_states.py`: `test_retried_cancel_has_no_effect_across_a_restart`.
+**Test.** `tests/pump/valve_state_test.cpp`: `CancelThatCannotBeStoredHasNoEffect`;
+`tests/blackbox/daemon/test_valve_states.py`: `test_retried_cancel_has_no_effect_across_a_restart`.

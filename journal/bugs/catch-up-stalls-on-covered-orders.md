@@ -25,4 +25,4 @@ lets one insider take every turn.
 
 **Cost.** A request has 6 more bytes, and a node 8 more bytes of RAM for each neighbour.
 
-**Test.** `tests/mesh/epoch/catch_up_property_test.cpp`. Before the fix, both fixed cases and 4 of its 40 seeded histories failed.
+**Test.** `tests/core/epoch/catch_up_property_test.cpp`. Before the fix, both fixed cases and 4 of its 40 seeded histories failed.

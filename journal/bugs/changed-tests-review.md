@@ -12,11 +12,11 @@ failures. "Follows a fix" means that a fix rightly changed the behaviour and the
 | --- | --- | --- |
 | `src/harness/check/message_checks.cpp`, `may_be_backfilled` | Former pumps count from the start of the run, not from 60 s before the send | **Weakened.** A stolen pump that the sender left long before the send now excuses an unordered reading. Keep the old window for `is_stolen`. The new cases for lost disks follow a fix (refill of a former pump). |
 | The same, `check_pump_refill` | After two moves, a later stored reading no longer proves a loss; 180 s without a fault or refill do | **Doubtful.** A run that ends sooner passes silently. Report it as an exempt case. Otherwise stricter: 1,150 readings, not 256, though 1,240 are now promised. |
-| `tests/audit/promise_check/valve_checks.py` | An unread command may be `cancelled` around any move | **Weakened.** The fix withdraws only opens, after a missed table or an ended loan. The exemption also accepts a lost close. Require an open and one of those causes. |
-| `tests/blackbox/test_released_data.py` | The 0.1.0 pump is quarantined, and `confirm_restore` is called for both releases | **Doubtful.** It follows a fix (the fixture is a copy), but only a unit test now covers a 0.1.0 upgrade in place. Add one on real processes without `confirm_restore`, and omit the call for 0.2.0. |
+| `tests/promise_check/valve_checks.py` | An unread command may be `cancelled` around any move | **Weakened.** The fix withdraws only opens, after a missed table or an ended loan. The exemption also accepts a lost close. Require an open and one of those causes. |
+| `tests/blackbox/released/test_released_data.py` | The 0.1.0 pump is quarantined, and `confirm_restore` is called for both releases | **Doubtful.** It follows a fix (the fixture is a copy), but only a unit test now covers a 0.1.0 upgrade in place. Add one on real processes without `confirm_restore`, and omit the call for 0.2.0. |
 | `cmake/targets.cmake` | RapidCheck's seed is fixed at 1 | **Doubtful.** No failure is recorded as the reason, but CI no longer explores new cases. Add a multi-seed run. |
 | `tools/firmware/report_size.py` | Limits 240 -> 288 KiB of code, 128 -> 144 KiB of RAM | **Loosened**, as a declared cost of the fixes, but far beyond the use (about 255 and 130 KiB). Set 256 and 132. |
-| `tests/storage/flash_message_store_test.cpp` | `CorruptPageLosesOnlyItsOwnRecords` saves 80 checkpoints, not 20 | **Doubtful**, minor. The assertions are unchanged, but the set-up's two checkpoint pages are only a comment. Assert them. |
+| `tests/core/transport/flash_message_store_test.cpp` | `CorruptPageLosesOnlyItsOwnRecords` saves 80 checkpoints, not 20 | **Doubtful**, minor. The assertions are unchanged, but the set-up's two checkpoint pages are only a comment. Assert them. |
 
 ## Accepted
 

@@ -18,4 +18,4 @@ as proof of order.
 **Campaigns.** Seeds 9,100,000 to 9,104,999 passed, and of 9,200,000 to 9,204,999 all but 9,201,761. There the revoked pump was the only crossing, so a controller
 could not reach the successor. `pump_refill` takes a later reading from before the revocation for the end of the refill, and still reports that seed.
 
-**Test.** `tests/harness/message_checks_test.cpp` and `assignment_checks_test.cpp`; twelve seeds in `tests/blackbox/test_sim.py`.
+**Test.** `tests/harness/check/message_checks_test.cpp` and `assignment_checks_test.cpp`; twelve seeds in `tests/blackbox/harness/test_sim.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/blackbox/test_station_clock_steps.py`.
+**Test.** `tests/blackbox/station/test_station_clock_steps.py`.

@@ -38,7 +38,7 @@ Of 200 other scenarios, one failed before and two fail now. The new one, the ove
 **Cost.** 3 bytes in each hello and reply, and about 300 bytes of RAM. If separate faults delay both the hello and the request, send times can be late by the shorter delay, up to one route estimate,
 as after a request that is delayed by that much.
 
-**Tests.** `tests/transport/send_time_test.cpp`: `ReadingsFollowTheRequestAtOnceOnALongRoute` and `HelloDatesTheReadingsThatFollowADelayedRequestOnALongRoute` fail without the fix.
+**Tests.** `tests/pump/send_time_test.cpp`: `ReadingsFollowTheRequestAtOnceOnALongRoute` and `HelloDatesTheReadingsThatFollowADelayedRequestOnALongRoute` fail without the fix.
 `IgnoresADelayedHelloAndADelayedRequestOnALongRoute` fails with the first version, and `ReplyDatesTheAnsweredHelloOrElseTheFirst` checks the token.
 The expected failure `KnownIssueTwoDelaysWithinTheRouteEstimateMakeASendTimeLate` shows the remaining error. No node can tell such a delay from the route's own latency.
 

@@ -10,5 +10,5 @@ later stepped back. An open ran 30 minutes after its `expires_us`.
 **Cost.** After a clock was ahead at any time, `expires_us` counts against that time until the daemon
 restarts. The error says so.
 
-**Test.** `tests/blackbox/test_wall_clock.py`:
+**Test.** `tests/blackbox/daemon/test_wall_clock.py`:
 `test_step_back_extends_no_expiry_after_a_start_with_a_slow_clock`.

@@ -8,4 +8,4 @@
 
 **Cost.** One more file in the mesh's directory.
 
-**Test.** `test_down_stops_the_mesh_on_a_full_disk` in `tests/blackbox/test_cluster_up.py`.
+**Test.** `test_down_stops_the_mesh_on_a_full_disk` in `tests/blackbox/harness/test_cluster_up.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_defaults_select_the_successor_of_a_pump` in `tests/blackbox/test_cluster_up.py`.
+**Test.** `test_defaults_select_the_successor_of_a_pump` in `tests/blackbox/harness/test_cluster_up.py`.

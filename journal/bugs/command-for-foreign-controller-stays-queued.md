@@ -19,6 +19,6 @@ A second test queued a close before it copied the list, and the next summary ref
 
 **Cost.** A command no longer waits for a controller's new identity file, if the new pump's daemon has an outdated `sites.json`. One `stat` for each command and each run of the timers. Loading a changed list of 40,000 sites pauses the daemon for 0.65 s.
 
-**Tests.** `tests/blackbox/test_foreign_controllers.py`.
+**Tests.** `tests/blackbox/daemon/test_foreign_controllers.py`.
 
 **Since 0.4.0** ([compare-and-set](../valve-compare-and-set.md)). An open that was never transmitted now expires. A close or a message still waits, and a close is `overdue`. Tests: `OpenForAnUnheardControllerExpiresAndACloseIsOverdue`, `test_open_for_another_pumps_controller_expires_without_a_site_list`.

@@ -12,4 +12,4 @@ an unresolved command asks for the controller's statement, which comes once all 
 **Cost.** 1 byte in a controller's status, or 13 while its valve is open. After a pump's restart, one exchange
 for each open valve.
 
-**Test.** `tests/transport/valve_state_test.cpp`: the two `StoredCommandBecomesUnknown` tests.
+**Test.** `tests/pump/valve_state_test.cpp`: the two `StoredCommandBecomesUnknown` tests.

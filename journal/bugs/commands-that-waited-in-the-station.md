@@ -17,4 +17,4 @@ always runs, because over MQTT it may be the later command.
 **Cost.** HTTP commands are no longer committed in parallel. Over a slow link an open's expiry is shorter by up to a
 round trip and half a second.
 
-**Test.** `tests/blackbox/test_station_http_delays.py` and `tests/blackbox/test_station_bridge_faults.py`.
+**Test.** `tests/blackbox/station/test_station_http_delays.py` and `tests/blackbox/station/test_station_bridge_faults.py`.

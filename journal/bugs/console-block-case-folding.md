@@ -10,5 +10,5 @@ uses, that equates ı with i and does not equate ẞ with ß.
 
 **Rejected.** Equating ı with i in the station would make "Kır" and "Kir" [open together](similar-blocks-open-together.md).
 
-**Test.** `tests/blackbox/test_console_commands.py`: `test_listed_blocks_are_those_of_the_station` and
+**Test.** `tests/blackbox/console/test_console_commands.py`: `test_listed_blocks_are_those_of_the_station` and
 `test_block_names_fold_by_the_case_folding_of_unicode`.

@@ -10,5 +10,5 @@ stored later, and so can another client's.
 
 **Rejected.** A comparison of timestamps fails when the clock steps. Repeating the close after the reservation does not cover other clients.
 
-**Test.** `tests/blackbox/test_console_commands.py`: `test_later_close_confirms_the_close_of_a_block`.
+**Test.** `tests/blackbox/console/test_console_commands.py`: `test_later_close_confirms_the_close_of_a_block`.
 `test_earlier_close_does_not_confirm_the_close_of_a_block` guards the other direction.

@@ -7,4 +7,4 @@
 **Fix.** The pump looks an id up before it refuses a command, so its refusal also settles the first attempt. An id is
 also given up an hour after the duration of its open, so the next day's open is no retry.
 
-**Test.** `test_refused_member_does_not_make_every_later_open_a_retry` in `tests/blackbox/test_console_commands.py`.
+**Test.** `test_refused_member_does_not_make_every_later_open_a_retry` in `tests/blackbox/console/test_console_commands.py`.

@@ -15,7 +15,7 @@ conflicts, the open is stored and the close is repeated after it. Failures appea
 
 **Cost.** Such a close appears twice in the list of commands.
 
-**Test.** `tests/blackbox/test_console_commands.py`.
+**Test.** `tests/blackbox/console/test_console_commands.py`.
 
 **Resolved** for every client: an open now carries a version token, so the pump refuses it after any later command. The console
 no longer reserves the open's id with a second close.

@@ -6,4 +6,4 @@
 
 **Fix.** It says "Partly applied", with the pump's explanation.
 
-**Test.** `tests/blackbox/test_console_orders.py`.
+**Test.** `tests/blackbox/console/test_console_orders.py`.

@@ -7,4 +7,4 @@ loaded its list, so no valve could be selected and closed there.
 
 **Fix.** If only the lockout request fails, the verdict is "Unknown" with the error, and the rest of the page is current.
 
-**Test.** `test_console_closes_a_valve_without_a_lockout_answer` in `tests/blackbox/test_station_partial_faults.py`.
+**Test.** `test_console_closes_a_valve_without_a_lockout_answer` in `tests/blackbox/station/test_station_partial_faults.py`.

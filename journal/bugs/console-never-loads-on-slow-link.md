@@ -10,4 +10,4 @@ occupy all of the browser's connections and delay a close.
 
 **Cost.** On such a link, the page's data is as old as its transfer is long.
 
-**Test.** `tests/blackbox/test_console_slow_link.py`.
+**Test.** `tests/blackbox/console/test_console_slow_link.py`.

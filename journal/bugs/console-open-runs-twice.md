@@ -13,6 +13,6 @@ absolute time on the station's clock, taken at the click. A pump whose clock was
 that comes before the deadline is repeated with the time that is left. Each command has its own notice, and none disables a
 button.
 
-**Test.** `tests/blackbox/test_console_commands.py`.
+**Test.** `tests/blackbox/console/test_console_commands.py`.
 
 **Resolved** further: a retry that finds its open ended is a new command. Before, the next equal click opened nothing.

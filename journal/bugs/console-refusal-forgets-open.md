@@ -9,5 +9,5 @@ got a 503 while the second was on a slow link. A close was confirmed, and the se
 **Fix.** The tab counts each open's attempts, and a refusal ends only its own. A block's open that has an outcome for every valve
 is no longer retried, as [before](console-block-never-opens-again.md), but a close reserves its id while another attempt may arrive.
 
-**Test.** `tests/blackbox/test_console_commands.py`: `test_refused_click_does_not_settle_a_second_click_in_flight` and
+**Test.** `tests/blackbox/console/test_console_commands.py`: `test_refused_click_does_not_settle_a_second_click_in_flight` and
 `test_refused_member_does_not_settle_an_earlier_attempt_in_flight`.

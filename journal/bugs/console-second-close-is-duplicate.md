@@ -9,4 +9,4 @@ again within 2 s left the valve open.
 
 **Cost.** A double click sends two closes.
 
-**Test.** `tests/blackbox/test_console_commands.py`: `test_repeated_close_ends_an_open_of_another_client`.
+**Test.** `tests/blackbox/console/test_console_commands.py`: `test_repeated_close_ends_an_open_of_another_client`.

@@ -13,5 +13,5 @@ table, and so matched no unresolved open while that was empty.
 
 **Cost.** If a block's open still waits in the tab when one of its valves is closed, none of the block opens. The console says so.
 
-**Test.** `tests/blackbox/test_console_commands.py`: `test_open_that_waits_for_a_close_is_not_sent_after_a_second_close` and
+**Test.** `tests/blackbox/console/test_console_commands.py`: `test_open_that_waits_for_a_close_is_not_sent_after_a_second_close` and
 `test_close_of_all_withdraws_an_open_before_the_table_has_loaded`.

@@ -18,7 +18,7 @@ for a branch. So does a disk whose first session is with a borrower, which canno
 took no reading, the controller sees a restart and a skip in the pump's stream, as after a cancelled command. A field in the handshake could
 tell them apart, and was not built, because a controller in service sends a reading every 30 s. Only `boot` on the local socket names the disk of a cursor.
 
-**Test.** `test_inbox_cursor_of_a_controller_survives_its_lost_disk` in `tests/blackbox/test_station_cursors.py`, and the expected
+**Test.** `test_inbox_cursor_of_a_controller_survives_its_lost_disk` in `tests/blackbox/station/test_station_cursors.py`, and the expected
 failure `test_inbox_cursor_of_a_controller_survives_the_loss_of_both_disks`.
 
 **Resolved.** [Every start begins a range](../cursor-range-at-every-start.md), so nothing has to be detected. The loss of both disks is the case `pump emptied too` of the test above.

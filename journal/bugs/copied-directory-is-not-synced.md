@@ -10,4 +10,4 @@ a controller's files. The first version omitted subdirectories, and so a control
 
 **Cost.** One sync for each file at each start.
 
-**Test.** `tests/blackbox/test_copied_directory.py`.
+**Test.** `tests/blackbox/daemon/test_copied_directory.py`.

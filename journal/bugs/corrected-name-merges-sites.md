@@ -14,4 +14,4 @@ distant vacant site marks that name as shared, so the two never join.
 **Cost.** If a controller arrives more than 25 m from a vacant site, under its name, and is later renamed, the earlier
 readings stay under the earlier name.
 
-**Test.** `test_corrected_name_does_not_take_the_history_of_a_vacant_site` in `tests/blackbox/test_site_history.py`.
+**Test.** `test_corrected_name_does_not_take_the_history_of_a_vacant_site` in `tests/blackbox/station/test_site_history.py`.

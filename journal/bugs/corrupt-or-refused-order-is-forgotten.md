@@ -15,4 +15,4 @@ A node that got a large order by radio still waits for a neighbour to supply it 
 **Cost.** After an abandoned order, a node refuses 1 in 256 honest neighbours for each lost id, until that order or a cumulative one arrives.
 A [later fix](abandoned-order-serves-or-refuses-wrong-ids.md) removed most of that.
 
-**Test.** `CorruptOrderStillExcludesAfterARestart`, `AbandonedOrderStillExcludesAfterARestart`, `tests/blackbox/test_refused_order.py`.
+**Test.** `CorruptOrderStillExcludesAfterARestart`, `AbandonedOrderStillExcludesAfterARestart`, `tests/blackbox/daemon/test_refused_order.py`.

@@ -19,4 +19,4 @@ sent anything in the lost interval.
 
 **Cost.** Cursors have 15 digits after a restore. A late refill costs up to three indexed queries for each controller in a commit.
 
-**Test.** `tests/blackbox/test_station_cursors.py` and `tests/station/reading_cursor_test.cpp`.
+**Test.** `tests/blackbox/station/test_station_cursors.py` and `tests/pump_store/reading_cursor_test.cpp`.

@@ -12,4 +12,4 @@ few dead neighbours overlap, so later packets had no turn until those links were
 
 **Other approaches.** Strict priority for links without failures would starve a lossy link.
 
-**Test.** `tests/mesh/routing/forwarder_test.cpp`: `RetryOnAFailingLinkWaitsBehindPacketsForOtherLinks`.
+**Test.** `tests/core/routing/forwarder_test.cpp`: `RetryOnAFailingLinkWaitsBehindPacketsForOtherLinks`.

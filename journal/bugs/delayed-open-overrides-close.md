@@ -23,4 +23,4 @@ because the earlier bound would refuse an open that directly follows a confirmed
 **Cost.** An open that runs concurrently with another client's close can be refused. An open or a cancel by `fieldmesh valve`
 needs a daemon of this version. At first a close did too, which a further test found.
 
-**Test.** `tests/blackbox/test_delayed_commands.py`.
+**Test.** `tests/blackbox/station/test_delayed_commands.py`.

@@ -21,4 +21,4 @@ That also leaves a backlog undated if the pump restarts just after such a reques
 just before the pause ended was within the 3 s of tolerance. The limit is now the route estimate alone, and the two retries are counted per session.
 On long routes, [the hello now replaces the wait](clock-sample-delays-first-readings.md).
 
-**Test.** `tests/transport/send_time_test.cpp`: `IgnoresADelayedRequestAfterASlowHandshake`, `IsUnknownIfTheControllerRestartsDuringADelayedRequest`, `IgnoresTheDelayOfTheLastRepeatedRequest`.
+**Test.** `tests/pump/send_time_test.cpp`: `IgnoresADelayedRequestAfterASlowHandshake`, `IsUnknownIfTheControllerRestartsDuringADelayedRequest`, `IgnoresTheDelayOfTheLastRepeatedRequest`.

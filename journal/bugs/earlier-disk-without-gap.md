@@ -22,6 +22,6 @@ instead of 3. Its position now stands for any disk that is older than its id (`B
 **Cost.** A round trip for each range in each audit, flash record 16, about 200 bytes of RAM, and two more sets in a controller's row.
 Too many ranges, and numbers that several lost copies of one disk have reused, give [an unknown count](gap-omits-orphan-ranges.md).
 
-**Test.** `tests/transport/holder_test.cpp`: `GapCountsTheReadingsOfEarlierControllerDisks`, `GapOfAnEarlierControllerDiskEndsWhenThatDiskReturns`,
+**Test.** `tests/pump/holder_test.cpp`: `GapCountsTheReadingsOfEarlierControllerDisks`, `GapOfAnEarlierControllerDiskEndsWhenThatDiskReturns`,
 `FormerPumpCountsTheReadingsOfAnEarlierControllerDisk`, `OnlyTheSuccessorCountsARevokedPumpsReadingsOfAnEarlierControllerDisk`,
 `ExchangeOfMoreOrphanRangesThanFitEndsOnALossyPath`.

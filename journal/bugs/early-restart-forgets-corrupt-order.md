@@ -32,6 +32,6 @@ A save with no changed sum also skipped the wipe that an I/O error had left pend
 and may erase a page. A node whose order and sums are both corrupt has no key until the order or a cumulative one arrives.
 Until then, an honest id in an ambiguous bucket is also cut off if its only path leads through such a relay.
 
-**Test.** `SuspectedIdTest`, `AbandonedOrderTest.Restart*` and `OrderWhoseSumsAreLostTooIsNeverAbandoned` in `tests/mesh/epoch/state_floor_test.cpp`;
-`tests/storage/key_checksum_test.cpp`. `test_node_with_a_corrupt_order_takes_no_key_until_it_is_repaired` had relied on the bug: it waited
+**Test.** `SuspectedIdTest`, `AbandonedOrderTest.Restart*` and `OrderWhoseSumsAreLostTooIsNeverAbandoned` in `tests/core/epoch/state_floor_test.cpp`;
+`tests/core/epoch/key_checksum_test.cpp`. `test_node_with_a_corrupt_order_takes_no_key_until_it_is_repaired` had relied on the bug: it waited
 until the relay had reconciled with the thief. It now requires that the relay drops the thief's frames.

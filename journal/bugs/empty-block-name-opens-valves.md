@@ -9,4 +9,4 @@ Every lookup of a site or block now uses `fold_lookup_name`.
 
 **Cost.** None.
 
-**Test.** `test_block_without_letters_matches_only_itself` and the two tests of a `site_without_letters` in `tests/blackbox/test_command_input.py`.
+**Test.** `test_block_without_letters_matches_only_itself` and the two tests of a `site_without_letters` in `tests/blackbox/cli/test_command_input.py`.

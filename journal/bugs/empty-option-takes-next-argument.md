@@ -12,4 +12,4 @@ the default. These are refused too. A value may still start with a dash if it is
 **Cost.** A value that equals an option's name needs the form `--NAME=VALUE`.
 
 **Test.** `test_empty_value_does_not_take_the_next_argument`, `test_option_is_not_the_value_of_another` and
-`test_empty_value_does_not_select_the_default` in `tests/blackbox/test_command_input.py`.
+`test_empty_value_does_not_select_the_default` in `tests/blackbox/cli/test_command_input.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** `provision` and `replace` refuse it.
 
-**Test.** `test_empty_output_directory_is_refused` in `tests/blackbox/test_authority_recovery.py`.
+**Test.** `test_empty_output_directory_is_refused` in `tests/blackbox/authority/test_authority_recovery.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** A script that passes an empty path to mean "none" must omit the option.
 
-**Test.** `test_empty_path_is_refused_before_any_write` in `tests/blackbox/test_command_input.py`.
+**Test.** `test_empty_path_is_refused_before_any_write` in `tests/blackbox/cli/test_command_input.py`.

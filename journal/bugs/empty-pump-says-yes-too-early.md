@@ -13,6 +13,6 @@ pump as `counting`.
 
 **Cost.** Up to 48 bytes in an acknowledgement, and a pass over the stored devices for each whole table.
 
-**Test.** `TableCountsAsCheckedOnlyWithItsMissingControllers` in `tests/transport/summary_exchange_test.cpp`.
+**Test.** `TableCountsAsCheckedOnlyWithItsMissingControllers` in `tests/pump/summary_exchange_test.cpp`.
 
 The exchange between all pairs has since been replaced by [an overlay](../summary-overlay.md).

@@ -39,7 +39,7 @@ Refusing the right-hand cases means that no pump starts or restarts without the 
 **Cost.** Identity version 3, which 0.2.0 cannot read, for a pump that is provisioned after a revocation. Such a pump waits if a
 revocation was signed and never submitted. An emptied pump that reaches only one of its listed controllers and no other node needs `confirm-restore`.
 
-**Test.** `tests/blackbox/test_outdated_pump.py` and `QuarantineTest`.
+**Test.** `tests/blackbox/daemon/test_outdated_pump.py` and `QuarantineTest`.
 
 **Narrowed.** [Every start now waits for witnesses](../safe-start.md), so a rolled-back pump needs a whole quorum of thieves, and an emptied one with a site list needs
 a majority of its listed controllers. The first two rows of the table remain, and `status` then says that the revocations are unconfirmed.

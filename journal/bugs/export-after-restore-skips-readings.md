@@ -16,4 +16,4 @@ from a new pump.
 **Cost.** After a restore the station's cursors differ from the local socket's and have 11 or more digits. See also
 [the later fixes](cursors-after-a-restore.md).
 
-**Test.** `tests/blackbox/test_station_cursors.py` and `tests/station/reading_cursor_test.cpp`.
+**Test.** `tests/blackbox/station/test_station_cursors.py` and `tests/pump_store/reading_cursor_test.cpp`.

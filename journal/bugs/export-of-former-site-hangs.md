@@ -8,4 +8,4 @@ so each reading of another site got its own query, and each query by time scans 
 
 **Fix.** The page size doubles with each further query, up to 10,000.
 
-**Test.** `test_export_of_a_former_site_skips_a_month_of_later_readings` in `tests/blackbox/test_station_data.py`.
+**Test.** `test_export_of_a_former_site_skips_a_month_of_later_readings` in `tests/blackbox/station/test_station_data.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** A temporary view supplies the row that the migration would insert.
 
-**Test.** `tests/blackbox/test_released_backlog.py`: `test_export_checks_a_cursor_against_a_pruned_released_backup`.
+**Test.** `tests/blackbox/released/test_released_backlog.py`: `test_export_checks_a_cursor_against_a_pruned_released_backup`.

@@ -8,4 +8,4 @@ write error of 2 s. It ended with a traceback, and the actuator of a closed valv
 **Fix.** That write is also repeated until it succeeds. A test of the fix found that a wrong path then made the program ignore
 every signal, so it installs its handlers after that write.
 
-**Test.** `tests/blackbox/test_field_device.py`: `test_first_write_is_repeated_after_a_write_error`.
+**Test.** `tests/blackbox/distribution/test_field_device.py`: `test_first_write_is_repeated_after_a_write_error`.

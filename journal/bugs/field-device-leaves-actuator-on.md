@@ -9,4 +9,4 @@
 **Fix.** The sensor, the battery and the log each have a thread, so the loop blocks only on the socket, with its timeout.
 The signals that end or suspend a program on request turn the actuator off in their handler, and end it.
 
-**Test.** `tests/blackbox/test_field_device.py`.
+**Test.** `tests/blackbox/distribution/test_field_device.py`.

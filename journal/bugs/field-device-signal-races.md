@@ -7,4 +7,4 @@ between the buffered write of a 1 and its flush, which then followed the handler
 
 **Fix.** The log uses the reentrant `queue.SimpleQueue`, and the actuator's write is unbuffered.
 
-**Test.** `tests/blackbox/test_field_device.py`: `test_signal_at_any_line_of_an_open_turns_the_actuator_off` fails without either change.
+**Test.** `tests/blackbox/distribution/test_field_device.py`: `test_signal_at_any_line_of_an_open_turns_the_actuator_off` fails without either change.

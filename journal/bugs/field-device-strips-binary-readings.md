@@ -9,4 +9,4 @@
 
 **Rejected.** Always sending the file unchanged would add a newline to the text readings of every existing installation.
 
-**Test.** `tests/blackbox/test_field_device.py`: `test_binary_reading_arrives_unchanged`.
+**Test.** `tests/blackbox/distribution/test_field_device.py`: `test_binary_reading_arrives_unchanged`.

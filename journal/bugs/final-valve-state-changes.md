@@ -14,5 +14,5 @@ that it has none left.
 **Other approaches.** Freezing final states exposed a test that relied on overwriting: a malformed command was
 queued as a close, confirmed, and then corrected to `refused`.
 
-**Test.** `tests/transport/valve_state_test.cpp`: `StoredOpenIsNotUnknownWhileARefillDelaysItsReport`,
+**Test.** `tests/pump/valve_state_test.cpp`: `StoredOpenIsNotUnknownWhileARefillDelaysItsReport`,
 `RestoredControllerDoesNotChangeHowAnOpeningEnded`, `FinalStateAndEndOfAnOpeningNeverChange`.

@@ -53,8 +53,8 @@ key until the lost order is submitted to it. That fails too if it has stored mor
 
 Submitting the lost order also fails if newer orders have filled the node's log. That is from reading, and has no test.
 
-**Test.** `FirstReleaseFloorTest` in `tests/mesh/epoch/state_floor_test.cpp`. The expected failure had imitated the old record by a current
-one with zeros; these tests write the record of 0.1.0. `tests/storage/awaited_state_test.cpp` has orders of version 1.
+**Test.** `FirstReleaseFloorTest` in `tests/core/epoch/state_floor_test.cpp`. The expected failure had imitated the old record by a current
+one with zeros; these tests write the record of 0.1.0. `tests/core/epoch/awaited_state_test.cpp` has orders of version 1.
 `OrderRemnantTest` and `FirstReleaseRemnantTest` have corrupt records in pages of version 1.
 
 **Resolved.** The failed search is a limit with a safe answer: the node reports `missing_orders`, holds no key, and recovers when the lost order is submitted. `DestroyedOrderAmongNewerIdsIsReportedAsLostUntilItIsSubmitted` asserts that, and replaces the expected failure.

@@ -18,4 +18,4 @@ For the 3 s between a key and its checksum, only the small checksum existed, unt
 
 **Cost.** 2 KiB of RAM, and 9 bytes of flash for each revoked id and key, up to 2.4 kB.
 
-**Test.** `ThousandsOfOtherIdsDoNotHideTheCorruptOrder`; `tests/storage/key_checksum_test.cpp`.
+**Test.** `ThousandsOfOtherIdsDoNotHideTheCorruptOrder`; `tests/core/epoch/key_checksum_test.cpp`.

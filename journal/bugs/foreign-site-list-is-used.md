@@ -13,5 +13,5 @@ compare it with the list's.
 
 **Cost.** `export` fails with such a list. A list of version 1 has no root key to compare.
 
-**Tests.** `tests/blackbox/test_station_site_list.py`, and `test_node_commands_refuse_another_networks_site_list` in
+**Tests.** `tests/blackbox/station/test_station_site_list.py`, and `test_node_commands_refuse_another_networks_site_list` in
 `test_site_history.py`.

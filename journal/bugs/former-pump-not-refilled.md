@@ -24,7 +24,7 @@ the same boot. So after a controller's restart, a former pump's refill waits for
 **Other approaches.** Sending them to the current pump would need no second session, but the controller cannot
 tell which of them a restored backup still has, so it would copy readings to a second pump.
 
-**Test.** `tests/transport/holder_test.cpp`: `FormerBorrowerWithAnEmptyDiskGetsItsReadingsBack`,
+**Test.** `tests/pump/holder_test.cpp`: `FormerBorrowerWithAnEmptyDiskGetsItsReadingsBack`,
 `RolledBackPumpGetsTheReadingsOfAControllerThatHasLeft`, `FormerPumpThatDoesNotAnswerDelaysNoOther`;
 `FormerPumpStoresItsRefillAndTheNextLoanInOrder`,
 `RestoredControllerSendsNothingToAFormerPumpBeforeItsOwnAnswers`; `RandomHolderTest`.

@@ -14,4 +14,4 @@ nothing for it answers with its disk id.
 **Other approaches.** A solicitation would need no new type. But a pump also sends those for commands that wait for a new
 identity file, and the answer would fail them.
 
-**Test.** `tests/transport/holder_test.cpp`: `FormerPumpCountsARefillThatALostControllerDiskInterrupts`.
+**Test.** `tests/pump/holder_test.cpp`: `FormerPumpCountsARefillThatALostControllerDiskInterrupts`.

@@ -11,5 +11,5 @@ that were read, and writes them once it can.
 **Cost.** If the daemon also restarts in that time, a client that had been sent those messages but had not processed them
 gets `messages_missing`.
 
-**Test.** `test_unwritable_archive_stops_no_message_and_is_completed_later` in `tests/blackbox/test_inbox_resume.py`. It
+**Test.** `test_unwritable_archive_stops_no_message_and_is_completed_later` in `tests/blackbox/daemon/test_inbox_resume.py`. It
 replaces a test that waited for the stall.

@@ -9,4 +9,4 @@ a full outbox. After a restart, it was reported as ended by that restart.
 
 **Cost.** Two more checkpoints for such an opening.
 
-**Test.** `tests/transport/valve_state_test.cpp`: `EndOfAnOpeningSurvivesARestartWithAFullOutbox`.
+**Test.** `tests/pump/valve_state_test.cpp`: `EndOfAnOpeningSurvivesARestartWithAFullOutbox`.

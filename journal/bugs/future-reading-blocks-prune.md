@@ -14,4 +14,4 @@ under such a clock, and one that is computed from that clock still gives a true 
 **Limit.** If a clock stays behind until it has passed a true cutoff, the readings that it has dated are deleted early,
 and now the earlier ones with them. No stored time can show that.
 
-**Test.** `tests/blackbox/test_station_clock_steps.py`.
+**Test.** `tests/blackbox/station/test_station_clock_steps.py`.

@@ -10,5 +10,5 @@ original one. The pump had all 600 readings, and its alarm said that it lacked 5
 **Cost.** One more set of ranges in a controller's row. `lost_messages_total` can fall. A controller's total is exact, but
 with several gaps the wrong one may shrink.
 
-**Test.** `tests/transport/holder_test.cpp`: `GapEndsWhenTheOriginalDiskCompletesTheRefill`;
-`tests/station/pump_store_contract_test.cpp`: `RecoveryShrinksTheLastGapOfItsSource`.
+**Test.** `tests/pump/holder_test.cpp`: `GapEndsWhenTheOriginalDiskCompletesTheRefill`;
+`tests/pump_store/pump_store_contract_test.cpp`: `RecoveryShrinksTheLastGapOfItsSource`.

@@ -20,4 +20,4 @@ outdated list.
 **Cost.** `--all` needs a site list to exit with 0, even on a farm with one pump. The former pump of a valve keeps a
 queued command for it, unless it has learned of the change.
 
-**Test.** `tests/blackbox/test_group_coverage.py`. The existing test of `close --all` without a list now expects 1.
+**Test.** `tests/blackbox/cli/test_group_coverage.py`. The existing test of `close --all` without a list now expects 1.

@@ -10,6 +10,6 @@ answered as a duplicate, and the valve stayed open.
 **Fix.** The separator is the control character U+001F, and is documented.
 
 **Second attempt.** A further test found that a block's open from before the upgrade then ran twice when it was repeated
-after it. The migration now gives those ids an alias (`RecognizesTheRetryOfAGroupMember` in `tests/station/migration_test.cpp`).
+after it. The migration now gives those ids an alias (`RecognizesTheRetryOfAGroupMember` in `tests/pump_store/migration_test.cpp`).
 
-**Test.** `test_single_id_never_equals_that_of_a_group_member` in `tests/blackbox/test_group_coverage.py`.
+**Test.** `test_single_id_never_equals_that_of_a_group_member` in `tests/blackbox/cli/test_group_coverage.py`.

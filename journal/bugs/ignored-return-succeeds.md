@@ -10,4 +10,4 @@ and the loan stayed.
 **Fix.** It is not repeated if the current table has an entry that the order's own history may have ended. Orders of
 0.2.0 have no history, and are judged as before.
 
-**Tests.** `test_ignored_return_is_not_reported_as_applied` in `tests/blackbox/test_authority_recovery.py`.
+**Tests.** `test_ignored_return_is_not_reported_as_applied` in `tests/blackbox/authority/test_authority_recovery.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Without `--follow`, the timeout starts again after each printed message, so a slow pipe does not count.
 
-**Test.** `test_listing_times_out_if_the_daemon_is_paused` in `tests/blackbox/test_inbox_resume.py`.
+**Test.** `test_listing_times_out_if_the_daemon_is_paused` in `tests/blackbox/daemon/test_inbox_resume.py`.

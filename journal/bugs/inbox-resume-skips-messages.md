@@ -20,4 +20,4 @@ irrigation on a controller whose host only polls `valve_state`.
 **Cost.** Up to 4 MiB of disk on a controller's host, and one synced file for 16 messages. A full disk
 [is a special case](full-host-disk-stops-opens.md).
 
-**Test.** `tests/blackbox/test_inbox_resume.py`.
+**Test.** `tests/blackbox/daemon/test_inbox_resume.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** It has a reserved prefix, and the next `up` removes it.
 
-**Test.** `test_up_continues_after_a_kill_during_its_provisioning` in `tests/blackbox/test_cluster_up.py`.
+**Test.** `test_up_continues_after_a_kill_during_its_provisioning` in `tests/blackbox/harness/test_cluster_up.py`.

@@ -9,4 +9,4 @@ could not arrive either.
 
 **Cost.** None.
 
-**Test.** `tests/transport/valve_state_test.cpp`: `LaterCommandDoesNotClearOverdue`.
+**Test.** `tests/pump/valve_state_test.cpp`: `LaterCommandDoesNotClearOverdue`.

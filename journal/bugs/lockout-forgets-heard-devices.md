@@ -17,4 +17,4 @@ that list has replaced its reporter, and an id that is only named as missing cou
 **Cost.** One row for each controller of the other pumps, written once. Up to 48 bytes in each summary update. A lockout query
 reads 10 more pages on the largest farm.
 
-**Test.** `tests/blackbox/test_lockout_memory.py`; `TableCountsAsCheckedOnlyWithItsMissingControllers`.
+**Test.** `tests/blackbox/cli/test_lockout_memory.py`; `TableCountsAsCheckedOnlyWithItsMissingControllers`.

@@ -11,4 +11,4 @@ spare had the thief's key.
 
 **Cost.** One update to each pump when a route to another is lost for the first time after a start.
 
-**Test.** `UnreachablePumpIsPassedOn` in `tests/transport/summary_exchange_test.cpp`.
+**Test.** `UnreachablePumpIsPassedOn` in `tests/pump/summary_exchange_test.cpp`.

@@ -7,4 +7,4 @@ client reads.
 
 **Fix.** The client says that the daemon must be restarted.
 
-**Tests.** `test_lockout_names_an_older_daemon` in `tests/blackbox/test_lockout_arguments.py`.
+**Tests.** `test_lockout_names_an_older_daemon` in `tests/blackbox/cli/test_lockout_arguments.py`.

@@ -1,6 +1,6 @@
 # Wrong lockout answers from old tables and old disks
 
-Each history below is a test in `tests/transport/lockout_answer_test.cpp`.
+Each history below is a test in `tests/client/lockout_answer_test.cpp`.
 
 ## A table in flight hid a later order
 

@@ -6,4 +6,4 @@
 
 **Fix.** Such messages stay in that counter, and `recovered_messages_total` counts them.
 
-**Test.** `tests/station/sqlite_pump_store_test.cpp`: `CountsOnlyWhatAGapHadCounted`.
+**Test.** `tests/pump_store/sqlite_pump_store_test.cpp`: `CountsOnlyWhatAGapHadCounted`.

@@ -12,5 +12,5 @@ report for a command that the disk lacks, after which the pump asks for the valv
 
 **Cost.** A restore closes every open valve, even one that the backup shows as open.
 
-**Test.** `tests/transport/disk_generation_test.cpp`; `tests/transport/valve_safety_test.cpp`:
+**Test.** `tests/pump/disk_generation_test.cpp`; `tests/transport/valve_safety_test.cpp`:
 `PumpClosesAValveThatItsDiskCannotExplain`.

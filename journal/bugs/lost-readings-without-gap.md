@@ -71,7 +71,7 @@ A pump without `sites.json` does not know its revoked controllers. It reports th
 `LossOfEveryDiskIsExpectedToLeaveNoGap`, `LoanThatNoDiskRemembersIsExpectedToLeaveNoGap` and
 `UnnoticedRollbackOfAControllerWithALostPumpIsExpectedToLeaveNoGap` expect the failure.
 
-**Test.** `tests/transport/holder_test.cpp`: `GapCountsOnlyOwnReadingsIfTheLogBeginsInsideALoan`,
+**Test.** `tests/pump/holder_test.cpp`: `GapCountsOnlyOwnReadingsIfTheLogBeginsInsideALoan`,
 `RefillThatALostControllerDiskInterruptsLeavesAGap`, `GapOfAReplacementDiskIsCountedFromItsFirstMessage`,
 `FormerPumpCountsItsEvictedReadings`.
 

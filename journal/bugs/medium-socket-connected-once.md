@@ -11,5 +11,5 @@ medium exited. One whose host changed its address ran on without ever reaching t
 
 **Cost.** None.
 
-**Test.** `tests/blackbox/test_medium_address.py`. Its first version bound the medium to the wildcard address, whose replies
+**Test.** `tests/blackbox/daemon/test_medium_address.py`. Its first version bound the medium to the wildcard address, whose replies
 came from another address than the node had connected to.

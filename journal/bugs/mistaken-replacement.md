@@ -16,4 +16,4 @@ a `Device ID` column. The operations guide also said to skip a replacement's ord
 revoked, which lost the site's move; it now says to submit it.
 
 **Tests.** `test_unsubmitted_replacement_can_be_withdrawn` and the three after it in
-`tests/blackbox/test_authority_repetition.py`.
+`tests/blackbox/authority/test_authority_repetition.py`.

@@ -23,7 +23,7 @@ Any wait can therefore lose them in the second history, and not waiting copies t
 
 **Cost.** Two records in the inbox log for each change of holder, and one in the outbox for each spill.
 
-**Test.** `tests/transport/holder_test.cpp`: `SuccessorKeepsTheRefilledReadingsAtTheNextMove`,
+**Test.** `tests/pump/holder_test.cpp`: `SuccessorKeepsTheRefilledReadingsAtTheNextMove`,
 `FiftyLoansCopyNoReading`, `ReadingsOfLoansThatOverflowTheLedgerAreNotLost`,
 `ReadingsOfLoansThatOverflowTheLedgerStayWithTheirPumps`. `ChangeOfPumpByIdentityCopiesNoReading`
 already passed with [the first pump recorded](commands-after-identity-change.md).

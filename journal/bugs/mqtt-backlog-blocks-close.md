@@ -14,4 +14,4 @@ because the lowest one counted for ever. Each request that is sent behind little
 **Cost.** A new connection takes four round trips to reach its full rate.
 
 **Tests.** `test_close_runs_while_a_backlog_fills_a_narrow_link` and `test_bridge_recovers_its_rate_after_the_round_trip_rises` in
-`tests/blackbox/test_station_bridge_faults.py`.
+`tests/blackbox/station/test_station_bridge_faults.py`.

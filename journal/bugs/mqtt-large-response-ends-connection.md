@@ -11,4 +11,4 @@ A test of the fix found that each retry then queued another copy, which held up 
 **Cost.** A link that dies during that transfer is noticed up to four minutes later. Commands wait while the response has been in transit for over 15 s.
 
 **Tests.** `test_response_that_outlasts_the_keepalive_arrives` and `test_retries_do_not_queue_copies_of_a_large_response` in
-`tests/blackbox/test_station_bridge_faults.py`.
+`tests/blackbox/station/test_station_bridge_faults.py`.

@@ -17,4 +17,4 @@ stores wills but not messages would defeat the evidence.
 **Cost.** Two probes a second on an idle connection, and one more round trip to connect. Pruning keeps the last 90 s
 after a clean stop too.
 
-**Test.** `tests/blackbox/test_station_bridge_faults.py` and `tests/station/publish_progress_test.cpp`.
+**Test.** `tests/blackbox/station/test_station_bridge_faults.py` and `tests/station/publish_progress_test.cpp`.

@@ -14,4 +14,4 @@ Progress carries over to the next connection (mqtt-loses-readings-in-broker-cras
 
 **Cost.** An installed broker needs `max_inflight_messages 250` for the full rate on a slow link.
 
-**Test.** `tests/blackbox/test_station_bridge_faults.py`.
+**Test.** `tests/blackbox/station/test_station_bridge_faults.py`.

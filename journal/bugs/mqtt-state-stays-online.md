@@ -12,4 +12,4 @@ connected.
 
 **Cost.** None.
 
-**Test.** `tests/blackbox/test_station_bridge_faults.py`.
+**Test.** `tests/blackbox/station/test_station_bridge_faults.py`.

@@ -9,4 +9,4 @@ the upgrade steps omitted it.
 
 **Cost.** None.
 
-**Test.** `test_reports_its_address_and_a_summary` in `tests/blackbox/test_medium.py` checks the version.
+**Test.** `test_reports_its_address_and_a_summary` in `tests/blackbox/harness/test_medium.py` checks the version.

@@ -18,7 +18,7 @@ An open's id that a client reuses at another pump, or any id that it reuses at a
 different sets of them. It must then either run an old id or refuse a new one. A Bloom filter chooses the second, and once it is full it refuses every
 open and close with an id for good. An absolute `expires_us` makes the pump refuse a late retry.
 
-**Tests.** The tests of evicted ids in `tests/blackbox/test_request_retries.py`, `TagArchiveFileTest`, `RetryIsADuplicateWhileTheOutboxHoldsItsReport`,
+**Tests.** The tests of evicted ids in `tests/blackbox/daemon/test_request_retries.py`, `TagArchiveFileTest`, `RetryIsADuplicateWhileTheOutboxHoldsItsReport`,
 and for firmware the expected failure `KnownIssueRetryRunsAgainOnceBothLogsHaveEvictedIt`.
 
 **Since 0.4.0** ([compare-and-set](../valve-compare-and-set.md)). With `if_version`, which the product's clients send, a retry needs no flash. For an id alone the proof above stands. Test: `OpenWhoseIdBothLogsHaveEvictedRunsAgainOnlyWithoutAVersion`.

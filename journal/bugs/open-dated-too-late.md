@@ -20,5 +20,5 @@ second. At first one that directly followed the daemon's start was too, which a 
 An open that follows another client's close by less than a forwarded socket's latency, or over HTTP by less than 20 ms and
 then waits for 0.1 s, can be refused.
 
-**Test.** The `test_cli_open_*` tests in `tests/blackbox/test_delayed_commands.py`, and the `test_open_in_*` tests in
-`tests/blackbox/test_station_http_delays.py`.
+**Test.** The `test_cli_open_*` tests in `tests/blackbox/station/test_delayed_commands.py`, and the `test_open_in_*` tests in
+`tests/blackbox/station/test_station_http_delays.py`.

@@ -9,4 +9,4 @@
 
 **Fix.** Every integer option strips leading zeros first. The undocumented hexadecimal form is now refused.
 
-**Tests.** `test_number_with_a_leading_zero_is_decimal` in `tests/blackbox/test_lockout_arguments.py`.
+**Tests.** `test_number_with_a_leading_zero_is_decimal` in `tests/blackbox/cli/test_lockout_arguments.py`.

@@ -13,4 +13,4 @@ replacement lost its site's move. They now stay until the replacement or a `move
 
 **Cost.** A farm with about 8,000 single moves has no cumulative order until it moves whole pumps.
 
-**Tests.** The first four of `tests/blackbox/test_authority_repetition.py`.
+**Tests.** The first four of `tests/blackbox/authority/test_authority_repetition.py`.

@@ -36,7 +36,7 @@ which is now refused. With `authority recover` added after the restore, the scri
 **Cost.** Submitting an old order whose moves a later one has ended now fails instead of changing nothing.
 
 **Tests.** `test_moves_of_a_copied_authority_are_never_reported_as_applied`, `test_copied_authority_ends_no_move_that_it_does_not_know` and the recovery test in
-`tests/blackbox/test_authority_recovery.py`. The site's name is the expected failure `test_copied_authority_revokes_the_current_device_of_a_site`.
+`tests/blackbox/authority/test_authority_recovery.py`. The site's name is the expected failure `test_copied_authority_revokes_the_current_device_of_a_site`.
 
 **Resolved.** The limit stays, but the operator can now see it. The authority file records when it was last changed, which a copy keeps whatever its file times, and each preview prints that date. `test_copy_shows_its_date_and_its_order_is_reported_as_changing_nothing` replaces the expected failure.
 An order whose 16 hashes do not reach back to the table in force now counts as a conflict if it would end one of its moves.

@@ -7,4 +7,4 @@ command, it took its own work for a [stall of the broker](paused-broker-hides-wa
 
 **Fix.** It adds the time that the poll took.
 
-**Test.** `test_long_command_is_not_taken_for_a_stall_of_the_broker` in `tests/blackbox/test_station_bridge_faults.py`.
+**Test.** `test_long_command_is_not_taken_for_a_stall_of_the_broker` in `tests/blackbox/station/test_station_bridge_faults.py`.

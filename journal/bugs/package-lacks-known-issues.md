@@ -6,4 +6,4 @@
 
 **Fix.** The manual is installed in its layout, with the README and what it links to.
 
-**Test.** `test_links_of_the_packaged_manual_resolve` in `tests/blackbox/test_packaging.py`.
+**Test.** `test_links_of_the_packaged_manual_resolve` in `tests/blackbox/distribution/test_packaging.py`.

@@ -8,5 +8,5 @@
 | An upgrade started a pump's node that the operator had stopped | Restarting the station pulled in its `Wants=` | `postinst` restarts without requirements |
 
 **Tests.** Both need a running systemd, so they were checked in the virtual machine.
-`test_upgrade_restarts_services_without_their_dependencies` in `tests/blackbox/test_packaging.py` checks the call
+`test_upgrade_restarts_services_without_their_dependencies` in `tests/blackbox/distribution/test_packaging.py` checks the call
 that `postinst` makes.

@@ -9,5 +9,5 @@ parent of its target with `/var/lib/fieldmesh`. The test had used a plain direct
 
 **Cost.** None.
 
-**Test.** `test_packaged_site_list_is_the_default` in `tests/blackbox/test_group_coverage.py`. It builds the layout in a mount
+**Test.** `test_packaged_site_list_is_the_default` in `tests/blackbox/cli/test_group_coverage.py`. It builds the layout in a mount
 namespace, and does not run systemd.

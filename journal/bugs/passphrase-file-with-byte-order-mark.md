@@ -9,4 +9,4 @@ authority whose passphrase has it.
 
 **Cost.** None.
 
-**Test.** The two tests of passphrases in `tests/blackbox/test_command_input.py`.
+**Test.** The two tests of passphrases in `tests/blackbox/cli/test_command_input.py`.

@@ -42,7 +42,7 @@ longer than twice the stall, or than 2 s, is dated too late.
 **Cost.** A new open in that time counts as delayed, and is refused if its valve has had a close or a cancel since the stall
 began. So is one that has waited behind a close of its valve in a busy station. So is a cancel that follows the response to a slow close or cancel within 0.2 s; it has nothing to withdraw. Responses in a backlog wait for about 2 s. An idle connection carries 10 probes a second instead of 2: by their size with TCP/IP headers, about 150 MB a day.
 
-**Test.** The tests of a paused broker in `tests/blackbox/test_delayed_commands.py`.
+**Test.** The tests of a paused broker in `tests/blackbox/station/test_delayed_commands.py`.
 
 **Resolved** for an open with `if_version`, which every client of ours sends: the close invalidates the version, whatever the stall
 (`test_conditional_open_does_not_overtake_a_close_in_a_very_short_stall`). An open without one remains indistinguishable from "close, then open". It is

@@ -9,4 +9,4 @@ interface could close a valve.
 
 **Cost.** Further pings get 503.
 
-**Test.** `tests/blackbox/test_station_monitoring.py`.
+**Test.** `tests/blackbox/station/test_station_monitoring.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_post_with_a_query_is_refused` in `tests/blackbox/test_command_input.py`.
+**Test.** `test_post_with_a_query_is_refused` in `tests/blackbox/cli/test_command_input.py`.

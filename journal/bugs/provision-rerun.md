@@ -12,4 +12,4 @@ saved before it was reported, so the rerun saw no difference.
 reported yet, until a run has printed them.
 
 **Tests.** `test_rerun_syncs_the_files_of_an_interrupted_run` and
-`test_rerun_reports_the_change_of_pump_of_a_failed_run` in `tests/blackbox/test_authority_repetition.py`.
+`test_rerun_reports_the_change_of_pump_of_a_failed_run` in `tests/blackbox/authority/test_authority_repetition.py`.

@@ -12,4 +12,4 @@ later steps, and the intervals around reboots, to each date.
 
 **Cost.** A host that was off for a month keeps a month more of readings, unless `prune` gets `--trust-clock`.
 
-**Test.** `tests/blackbox/test_station_clock_steps.py` and `tests/station/prune_selection_test.cpp`.
+**Test.** `tests/blackbox/station/test_station_clock_steps.py` and `tests/station/prune_selection_test.cpp`.

@@ -15,4 +15,4 @@ connection has read the present inbox up to it. The station prunes with reading 
 
 **Cost.** After a restore, a client that reads and prunes on different connections must pass `boot`.
 
-**Test.** `test_prune_with_a_cursor_from_before_a_restore_keeps_unread_messages` in `tests/blackbox/test_station_cursors.py`.
+**Test.** `test_prune_with_a_cursor_from_before_a_restore_keeps_unread_messages` in `tests/blackbox/station/test_station_cursors.py`.

@@ -14,4 +14,4 @@ replaced a device whose order is not submitted yet, and a restart of the pump.
 **Cost.** 120 bytes of RAM. While no neighbour counts, each controller that sends before the first one has answered repeats its handshake.
 
 **Test.** `ListedRelayIsServed*`, `UnlistedNeighborCountsAfterTwoListedOnes` and `PumpThatHasLentAllItsControllersDoesNotWaitAfterARestart` in
-`tests/mesh/epoch/quarantine_test.cpp`.
+`tests/core/epoch/quarantine_test.cpp`.

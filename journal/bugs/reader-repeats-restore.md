@@ -11,4 +11,4 @@ not repeated before the log had 1,000 frames.
 
 **Cost.** One checkpoint attempt for each commit while such a reader runs.
 
-**Test.** `test_reader_during_a_restore_does_not_make_the_next_start_one` in `tests/blackbox/test_replaced_database.py`.
+**Test.** `test_reader_during_a_restore_does_not_make_the_next_start_one` in `tests/blackbox/daemon/test_replaced_database.py`.

@@ -16,4 +16,4 @@ The same test found that the warning about an unsubmitted replacement advised `r
 now gives the `replace` command.
 
 **Tests.** `test_first_move_after_a_recovery_closes_no_other_valve` and
-`test_recovery_names_the_command_of_an_unsubmitted_replacement` in `tests/blackbox/test_authority_recovery.py`.
+`test_recovery_names_the_command_of_an_unsubmitted_replacement` in `tests/blackbox/authority/test_authority_recovery.py`.

@@ -18,4 +18,4 @@ each withdrawal that the list shows.
 A replacement by a spare has [its own entry](recovery-misses-installed-spare.md).
 
 **Tests.** `test_recovery_repeats_the_withdrawal_of_a_replacement` and the two after it in
-`tests/blackbox/test_authority_recovery.py`.
+`tests/blackbox/authority/test_authority_recovery.py`.

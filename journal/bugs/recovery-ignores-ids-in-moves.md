@@ -9,4 +9,4 @@
 
 **Fix.** It also requires a record or a revocation for each id in the table of moves.
 
-**Test.** `test_recovery_refuses_a_site_list_without_the_ids_of_the_moves` in `tests/blackbox/test_authority_recovery.py`.
+**Test.** `test_recovery_refuses_a_site_list_without_the_ids_of_the_moves` in `tests/blackbox/authority/test_authority_recovery.py`.

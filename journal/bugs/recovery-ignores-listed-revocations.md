@@ -19,4 +19,4 @@ of the sites, and now takes the newest table first.
 
 **Tests.** `test_recovery_does_not_revive_a_revocation_that_the_backup_has_withdrawn`, `test_recovery_repeats_the_withdrawals_of_two_pumps`,
 `test_recovery_keeps_a_revocation_that_only_the_site_list_shows` and
-`test_recovery_repeats_the_withdrawal_of_a_spare_whose_successor_was_installed` in `tests/blackbox/test_authority_recovery.py`.
+`test_recovery_repeats_the_withdrawal_of_a_spare_whose_successor_was_installed` in `tests/blackbox/authority/test_authority_recovery.py`.

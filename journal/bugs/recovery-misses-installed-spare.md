@@ -15,4 +15,4 @@ were revoked but not replaced at the recovery, and selects none of them by name.
 **Cost.** Those sites are replaced by id. A spare that has run on a bench needs `--assume-current`.
 
 **Tests.** `test_recovery_never_takes_a_site_name_for_a_device_that_a_spare_replaced` in
-`tests/blackbox/test_authority_recovery.py`.
+`tests/blackbox/authority/test_authority_recovery.py`.

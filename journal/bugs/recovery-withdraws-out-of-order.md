@@ -7,4 +7,4 @@ lent controller, and the next move ended the loan.
 
 **Fix.** A site's earlier replacements wait too.
 
-**Test.** `test_recovery_withdraws_a_chain_of_replacements_newest_first` in `tests/blackbox/test_authority_recovery.py`.
+**Test.** `test_recovery_withdraws_a_chain_of_replacements_newest_first` in `tests/blackbox/authority/test_authority_recovery.py`.

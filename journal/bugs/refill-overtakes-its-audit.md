@@ -13,4 +13,4 @@ still depend on the audit until the refill reaches them.
 **Cost.** 21 bytes in a refill's request. A controller that leaves a successor before any query is answered has its next pump count a revoked
 pump's evicted readings too. One history on real processes had such a double count, of 306 readings; it was not traced.
 
-**Test.** `RevocationAfterTheFirstRefilledReadingLeavesAGapOnALossyPath` in `tests/transport/holder_test.cpp`.
+**Test.** `RevocationAfterTheFirstRefilledReadingLeavesAGapOnALossyPath` in `tests/pump/holder_test.cpp`.

@@ -11,4 +11,4 @@ A boot that never learns its origin still has no send times, because no node kno
 
 **Cost.** Two records in each boot that accepts a message before its session.
 
-**Test.** `tests/transport/holder_test.cpp`: `RefillKeepsTheSendTimesOfBootsThatSentOnlyBeforeTheirSessions`.
+**Test.** `tests/pump/holder_test.cpp`: `RefillKeepsTheSendTimesOfBootsThatSentOnlyBeforeTheirSessions`.

@@ -14,4 +14,4 @@ the open counted as issued before the close.
 
 **Cost.** Two round trips before the exit. The command itself is not delayed.
 
-**Tests.** `tests/blackbox/test_forwarded_socket.py`.
+**Tests.** `tests/blackbox/cli/test_forwarded_socket.py`.

@@ -22,4 +22,4 @@ The other replies, with the longest ids and every limit reached:
 
 **Cost.** A client of 0.2.0 that reads lines of any length must follow `next` to see more than about 4,000 to 6,000 moves.
 
-**Test.** `tests/blackbox/test_reply_limits.py`.
+**Test.** `tests/blackbox/daemon/test_reply_limits.py`.

@@ -10,4 +10,4 @@ them until a client read again.
 **Fix.** The daemon keeps it in `inbox/read_cursor` and releases up to it at its start, as the simulated host already did
 with its own cursor. The file is not synced: if a power loss takes it, messages only wait for the next read.
 
-**Test.** `test_restart_keeps_the_capacity_for_unread_messages` in `tests/blackbox/test_inbox_resume.py`.
+**Test.** `test_restart_keeps_the_capacity_for_unread_messages` in `tests/blackbox/daemon/test_inbox_resume.py`.

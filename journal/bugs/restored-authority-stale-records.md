@@ -23,4 +23,4 @@ writes that file. Tying the authority to its inode, as a pump does, was rejected
 inode numbers change.
 
 **Tests.** `test_restored_authority_signs_only_what_needs_no_records` and
-`test_recovery_refuses_untrustworthy_files` in `tests/blackbox/test_authority_recovery.py`.
+`test_recovery_refuses_untrustworthy_files` in `tests/blackbox/authority/test_authority_recovery.py`.

@@ -14,6 +14,6 @@ still credited all that the original had sent in that stream; that range now end
 
 **Cost.** 4 bytes in each request, and two records at each restore.
 
-**Test.** `tests/transport/holder_test.cpp`: `GapCountsTheSequenceNumbersThatARestoredControllerReuses`,
+**Test.** `tests/pump/holder_test.cpp`: `GapCountsTheSequenceNumbersThatARestoredControllerReuses`,
 `OriginalDiskThatReturnsAfterItsCopyRaisesNoGap`. An independent test of the fixes met the same cause in a copy that
 restarted before its first session: `GapIsCountedIfTheRestoredControllerRestartsBeforeItsFirstSession`.

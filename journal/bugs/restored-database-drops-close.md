@@ -10,8 +10,8 @@ needs no quarantine. Opening the database removes the evidence, so a marker file
 **Second attempt.** A further test restored a plain copy, whose header does not show a backup. A file beside the database now
 has the position of the last command.
 
-**Test.** `tests/blackbox/test_station_cursors.py`: `test_restored_database_closes_a_valve_whose_close_it_lacks`.
+**Test.** `tests/blackbox/station/test_station_cursors.py`: `test_restored_database_closes_a_valve_whose_close_it_lacks`.
 
 **Third attempt.** A review found three plain copies that the position missed: one that lacked only a cancel or a failure, the database from before an earlier restore, which
 had more commands than its successor, and any copy after a power loss had taken the unsynced file. The file now also has the newest command's stream and the number of failed
-commands, and is synced before the reply. That costs one more sync for each commit with a new or failed command (`tests/blackbox/test_replaced_database.py`).
+commands, and is synced before the reply. That costs one more sync for each commit with a new or failed command (`tests/blackbox/daemon/test_replaced_database.py`).

@@ -9,4 +9,4 @@ deleted 15 of 46 readings that were never published.
 
 **Cost.** After giving up a bridge, the operator deletes service.db.
 
-**Test.** `tests/blackbox/test_station_cursors.py`.
+**Test.** `tests/blackbox/station/test_station_cursors.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A return refuses a replaced id and names its successor, as a move does.
 
-**Test.** `test_return_of_a_replaced_id_is_refused` in `tests/blackbox/test_authority_repetition.py`.
+**Test.** `test_return_of_a_replaced_id_is_refused` in `tests/blackbox/authority/test_authority_repetition.py`.

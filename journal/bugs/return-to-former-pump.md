@@ -15,4 +15,4 @@ replaced. `provision` also still advised a new identity, which the kept move ove
 
 **Cost.** That entry stays in the table. 0.2.0 kept no former pumps, so changes that it made are not covered.
 
-**Tests.** `test_return_reaches_the_roster_pump_with_either_identity` in `tests/blackbox/test_authority_recovery.py`.
+**Tests.** `test_return_reaches_the_roster_pump_with_either_identity` in `tests/blackbox/authority/test_authority_recovery.py`.

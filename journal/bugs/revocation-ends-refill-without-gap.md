@@ -9,4 +9,4 @@ readings were lost with no gap and no alarm.
 
 **Cost.** None.
 
-**Test.** `tests/transport/holder_test.cpp`: `RefillThatARevocationInterruptsLeavesAGap`.
+**Test.** `tests/pump/holder_test.cpp`: `RefillThatARevocationInterruptsLeavesAGap`.

@@ -7,4 +7,4 @@
 **Fix.** Both share the parser of ids, and the list accepts any line end and quoted cells. A test of the fix found that the site name
 `2.0` then selected id 2, so only a column of ids takes that format.
 
-**Test.** `test_revoke_reads_a_file` in `tests/blackbox/test_authority.py`.
+**Test.** `test_revoke_reads_a_file` in `tests/blackbox/authority/test_authority.py`.

@@ -19,6 +19,6 @@ a stream came from, so an earlier disk can still hide a borrower's evicted readi
 
 **Cost.** One query of the database for each controller after the upgrade.
 
-**Test.** `tests/transport/holder_test.cpp`: `EvictedReadingsOfARevokedBorrowerAreAGap`,
+**Test.** `tests/pump/holder_test.cpp`: `EvictedReadingsOfARevokedBorrowerAreAGap`,
 `UpgradeCreditsNoLaterMessagesOfAnEarlierDisk`;
-`tests/blackbox/test_released_loans.py`: `test_revoked_borrowers_readings_are_backfilled_or_counted`.
+`tests/blackbox/released/test_released_loans.py`: `test_revoked_borrowers_readings_are_backfilled_or_counted`.

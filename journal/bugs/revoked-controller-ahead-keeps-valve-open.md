@@ -9,4 +9,4 @@ Counting them at once would close valves beside each neighbour that is a few sec
 
 **Cost.** As with a later epoch, forged beacons can close the valve of a controller that is cut off.
 
-**Test.** `tests/mesh/valve_exclusion_test.cpp`.
+**Test.** `tests/core/valve/valve_exclusion_test.cpp`.

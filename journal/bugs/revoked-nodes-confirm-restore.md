@@ -19,4 +19,4 @@ in an honest farm whose other controllers are dead, so only the operator could t
 
 **Cost.** A restore takes 30 s instead of a few if any controller is silent. It needs `confirm-restore` if half of them are.
 
-**Test.** `QuorumTest` in `tests/mesh/epoch/quarantine_test.cpp`.
+**Test.** `QuorumTest` in `tests/core/epoch/quarantine_test.cpp`.

@@ -10,4 +10,4 @@ nothing about that: Excel writes tabs in every locale.
 **Cost.** A roster whose fractional metres all have three decimals and at most three digits before them needs one
 other value with two.
 
-**Test.** `test_ambiguous_metres_are_refused_with_any_delimiter` in `tests/blackbox/test_authority_repetition.py`.
+**Test.** `test_ambiguous_metres_are_refused_with_any_delimiter` in `tests/blackbox/authority/test_authority_repetition.py`.

@@ -13,4 +13,4 @@ controllers as after any other.
 
 **Cost.** So does a pump whose newest order and key are both corrupt.
 
-**Test.** `test_rotations_do_not_hide_that_only_the_flash_was_rolled_back` in `tests/blackbox/test_outdated_pump.py`.
+**Test.** `test_rotations_do_not_hide_that_only_the_flash_was_rolled_back` in `tests/blackbox/daemon/test_outdated_pump.py`.

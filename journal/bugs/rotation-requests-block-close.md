@@ -7,4 +7,4 @@ allow for one each.
 
 **Fix.** The request uses one connection.
 
-**Test.** `test_waiting_rotation_requests_leave_a_connection_for_a_close` in `tests/blackbox/test_group_coverage.py`.
+**Test.** `test_waiting_rotation_requests_leave_a_connection_for_a_close` in `tests/blackbox/cli/test_group_coverage.py`.

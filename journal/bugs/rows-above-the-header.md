@@ -8,4 +8,4 @@
 
 **Fix.** Such a row is an error if it has a role, an id or a known site name in that column.
 
-**Test.** `test_device_above_the_header_is_refused` in `tests/blackbox/test_authority_repetition.py`.
+**Test.** `test_device_above_the_header_is_refused` in `tests/blackbox/authority/test_authority_repetition.py`.

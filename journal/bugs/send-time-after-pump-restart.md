@@ -10,4 +10,4 @@ relay gave it those, all with the same delay, and replaced the correct stored or
 
 **Cost.** After a step of the pump's clock forward by less than 10 minutes, the origin takes at least 140 s to follow.
 
-**Test.** `tests/transport/holder_test.cpp`: `ReadingsThatWaitedInOneQueueDoNotMoveTheClockOrigin`.
+**Test.** `tests/pump/holder_test.cpp`: `ReadingsThatWaitedInOneQueueDoNotMoveTheClockOrigin`.

@@ -9,4 +9,4 @@
 
 **Cost.** A power loss during such a save can damage the file, after which readings repeat.
 
-**Test.** `tests/blackbox/test_station_bridge_faults.py`: the tests of the position.
+**Test.** `tests/blackbox/station/test_station_bridge_faults.py`: the tests of the position.

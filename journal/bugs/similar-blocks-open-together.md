@@ -8,4 +8,4 @@
 
 **Fix.** A block's key keeps them. A request may still omit them if only one block matches.
 
-**Test.** `test_blocks_that_differ_by_a_mark_are_distinct` in `tests/blackbox/test_group_coverage.py`.
+**Test.** `test_blocks_that_differ_by_a_mark_are_distinct` in `tests/blackbox/cli/test_group_coverage.py`.

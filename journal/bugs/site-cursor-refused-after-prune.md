@@ -9,4 +9,4 @@ of a loss.
 
 **Limit.** The check is by device, so a pruned reading from a device's time at another site also counts.
 
-**Test.** `test_cursor_of_a_site_is_refused_only_if_its_own_readings_are_pruned` in `tests/blackbox/test_station_cursors.py`.
+**Test.** `test_cursor_of_a_site_is_refused_only_if_its_own_readings_are_pruned` in `tests/blackbox/station/test_station_cursors.py`.

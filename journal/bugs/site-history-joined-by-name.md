@@ -19,4 +19,4 @@ leaves, so the link cannot be decided on arrival, and version 1 lists would stil
 
 **Limit.** A version 1 entry has no position. If its name is shared, a query by that name is refused.
 
-**Tests.** `tests/blackbox/test_site_history.py`.
+**Tests.** `tests/blackbox/station/test_site_history.py`.

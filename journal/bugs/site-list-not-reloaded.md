@@ -9,4 +9,4 @@ valve that the new list had added.
 
 **Cost.** An invalid list takes up to a tenth of one thread.
 
-**Test.** `tests/blackbox/test_station_site_list.py`.
+**Test.** `tests/blackbox/station/test_station_site_list.py`.

@@ -11,6 +11,6 @@ pump might have had them.
 
 **Cost.** A round trip or two for each, during which later readings wait.
 
-**Test.** `tests/transport/holder_test.cpp`: `PumpRefilledFromMidStreamTakesEarlierReadingsFromABackup`,
+**Test.** `tests/pump/holder_test.cpp`: `PumpRefilledFromMidStreamTakesEarlierReadingsFromABackup`,
 `RestoredQueuedReadingThatPrecedesALoanIsAcknowledged`. A test that expected the failure was replaced by
 `SkippedCorruptReadingIsStoredAsUnorderedAfterARestore` in `disk_fault_test.cpp`.

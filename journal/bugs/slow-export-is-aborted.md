@@ -8,4 +8,4 @@ send buffer, which grows to 4 MB, is free.
 
 **Fix.** The write tries `send` each second, and fails only if the socket has taken nothing for 60 s, as for other responses.
 
-**Test.** `test_export_times_out_only_for_a_client_that_reads_nothing` in `tests/blackbox/test_station_http_delays.py`.
+**Test.** `test_export_times_out_only_for_a_client_that_reads_nothing` in `tests/blackbox/station/test_station_http_delays.py`.

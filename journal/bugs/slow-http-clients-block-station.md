@@ -11,6 +11,6 @@ client beyond 256 connections. Commands have their own thread.
 
 **Cost.** Up to 128 MiB of unsent responses.
 
-**Test.** `tests/blackbox/test_station_http_delays.py`.
+**Test.** `tests/blackbox/station/test_station_http_delays.py`.
 
 **Resolved** again by [the present front end](../http-front-end.md), which replaces `ConnectionLoop`.

@@ -8,4 +8,4 @@
 | After `replace` of a spare, lockout waited for the new one for ever, and `replace --spare` refused it | Any site with a replaced id counted as installed | A site that was a spare stays one; the revoked predecessor keeps the record when it is installed |
 
 **Tests.** `test_installed_spare_gets_the_nearest_pump` and `test_replacement_of_a_spare_is_a_spare` in
-`tests/blackbox/test_authority_repetition.py`.
+`tests/blackbox/authority/test_authority_repetition.py`.

@@ -9,4 +9,4 @@ out of its block, so `valve close --block` succeeded while that valve was open.
 
 **Fix.** A row that marks an installed replacement as a spare is refused if it changes the site's name, block or place.
 
-**Test.** `test_row_of_an_installed_spare_does_not_overwrite_its_site` in `tests/blackbox/test_authority_recovery.py`.
+**Test.** `test_row_of_an_installed_spare_does_not_overwrite_its_site` in `tests/blackbox/authority/test_authority_recovery.py`.

@@ -9,4 +9,4 @@ exited with "disk I/O error".
 
 **Cost.** None.
 
-**Test.** `tests/blackbox/test_station_cursors.py`.
+**Test.** `tests/blackbox/station/test_station_cursors.py`.

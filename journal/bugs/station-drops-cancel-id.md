@@ -8,4 +8,4 @@
 
 **Cost.** A cancel's id can no longer be reused for another command.
 
-**Test.** `tests/blackbox/test_station_bridge_faults.py`.
+**Test.** `tests/blackbox/station/test_station_bridge_faults.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** The daemon repeats the sync every 10 s while the error lasts.
 
-**Test.** `test_storage_error_ends_with_the_fault_although_nothing_more_is_written` in `tests/blackbox/test_disk_faults.py`.
+**Test.** `test_storage_error_ends_with_the_fault_although_nothing_more_is_written` in `tests/blackbox/daemon/test_disk_faults.py`.

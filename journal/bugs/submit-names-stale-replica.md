@@ -9,4 +9,4 @@
 
 **Cost.** A repeated `submit` takes a status exchange, or 3 s with one neighbour. With a `timeout_s` of 0, `stored_by` is always empty.
 
-**Test.** `tests/blackbox/test_submit_replicas.py`.
+**Test.** `tests/blackbox/cli/test_submit_replicas.py`.

@@ -8,6 +8,6 @@
 
 **Rejected.** Renumbering a pump that already has readings would make its own consumers repeat them. Its cursors and another pump's are unrelated.
 
-**Test.** `test_successor_does_not_reuse_the_cursors_of_the_pump_that_it_replaces` in `tests/blackbox/test_station_moves.py`.
+**Test.** `test_successor_does_not_reuse_the_cursors_of_the_pump_that_it_replaces` in `tests/blackbox/station/test_station_moves.py`.
 
 **Since then** [every start begins a range](../cursor-range-at-every-start.md), which covers a successor that starts after the old pump's last start. One that was already running refuses the old pump's cursor as `cursor_ahead`.

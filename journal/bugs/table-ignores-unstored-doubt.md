@@ -12,4 +12,4 @@ unstored doubt only if the controller had another lockout state than the pump.
 
 **Cost.** During a storage error, one request to the node for each such controller.
 
-**Tests.** The first two of `tests/blackbox/test_station_partial_faults.py`.
+**Tests.** The first two of `tests/blackbox/station/test_station_partial_faults.py`.

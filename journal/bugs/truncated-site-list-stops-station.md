@@ -10,4 +10,4 @@ served no close, no bridge and no alarm.
 
 **Cost.** None.
 
-**Test.** `test_station_starts_with_a_truncated_list` in `tests/blackbox/test_station_site_list.py`.
+**Test.** `test_station_starts_with_a_truncated_list` in `tests/blackbox/station/test_station_site_list.py`.

@@ -16,4 +16,4 @@ Never counting a pump needed no flag, but would block a listed relay for good wh
 
 **Cost.** Two flags in the radio protocol, and one empty summary every 30 s to each unconfirmed pump while ids are blocked.
 
-**Tests.** `UnconfirmedPumpTest` and `RestoredPumpIsNoWitnessOfAnother` in `tests/mesh/epoch/quarantine_test.cpp`.
+**Tests.** `UnconfirmedPumpTest` and `RestoredPumpIsNoWitnessOfAnother` in `tests/core/epoch/quarantine_test.cpp`.

@@ -8,5 +8,5 @@ request. Either error ended the request.
 **Fix.** The list then has the controllers that the daemon knows. The station keeps the last token while its file is
 unreadable, unless it is known to be deleted or changed.
 
-**Test.** `test_close_of_all_valves_needs_no_readable_queue` in `tests/blackbox/test_damaged_database.py`, and
-`test_unreadable_token_file_keeps_its_token_and_a_changed_one_does_not` in `tests/blackbox/test_station_http.py`.
+**Test.** `test_close_of_all_valves_needs_no_readable_queue` in `tests/blackbox/daemon/test_damaged_database.py`, and
+`test_unreadable_token_file_keeps_its_token_and_a_changed_one_does_not` in `tests/blackbox/station/test_station_http.py`.

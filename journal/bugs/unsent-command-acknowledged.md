@@ -15,4 +15,4 @@ were stored.
 **Other approaches.** Sending cancelled commands as tombstones would avoid skips, but puts them in the inbox
 that clients read.
 
-**Test.** `tests/transport/valve_state_test.cpp`: `RestoredPumpDoesNotAcknowledgeASkippedOpen`.
+**Test.** `tests/pump/valve_state_test.cpp`: `RestoredPumpDoesNotAcknowledgeASkippedOpen`.

@@ -8,4 +8,4 @@
 
 **Fix.** Its failure message goes through the same function.
 
-**Test.** `test_usage_error_passes_no_escape_sequence` in `tests/blackbox/test_malformed_input.py`.
+**Test.** `test_usage_error_passes_no_escape_sequence` in `tests/blackbox/cli/test_malformed_input.py`.

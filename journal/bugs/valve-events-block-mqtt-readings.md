@@ -12,4 +12,4 @@ a time.
 **Limits.** After a restart of the node or a crash of the broker, the changes since the last message repeat once: a restored
 database reuses serials, and only the cursor has a durable value.
 
-**Tests.** `tests/blackbox/test_station_bridge_resume.py` and `tests/station/publish_progress_test.cpp`.
+**Tests.** `tests/blackbox/station/test_station_bridge_resume.py` and `tests/station/publish_progress_test.cpp`.

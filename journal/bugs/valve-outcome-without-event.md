@@ -12,4 +12,4 @@ before the next message, so the one cursor covers both.
 
 **Cost.** A row for each such outcome. Those after the last message repeat at each connection.
 
-**Test.** `tests/blackbox/test_station_bridge_faults.py`.
+**Test.** `tests/blackbox/station/test_station_bridge_faults.py`.

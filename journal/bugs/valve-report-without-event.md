@@ -9,4 +9,4 @@ but not published.
 
 **Cost.** None.
 
-**Test.** `tests/blackbox/test_station_bridge_faults.py`.
+**Test.** `tests/blackbox/station/test_station_bridge_faults.py`.

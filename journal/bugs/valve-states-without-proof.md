@@ -21,5 +21,5 @@ then end as `unknown` instead of `expired`. The boot count alone was tried first
 empty disk that booted twice before its first contact. It also found that a handshake which ended just after a
 move created a record without the doubt.
 
-**Test.** `tests/transport/valve_state_test.cpp`, `tests/transport/valve_fault_test.cpp` and
-`tests/blackbox/test_valve_states.py`.
+**Test.** `tests/pump/valve_state_test.cpp`, `tests/core/valve/valve_fault_test.cpp` and
+`tests/blackbox/daemon/test_valve_states.py`.

@@ -8,4 +8,4 @@ while a close and a short open were queued for an open valve. It withdrew both, 
 **Fix.** If a close may be later than such a cancel and the valve has a queued command, the cancel's commit includes a new close.
 Refusing the cancel instead could leave an earlier open in force.
 
-**Test.** `tests/blackbox/test_delayed_commands.py`: `test_cancel_that_may_precede_a_close_withdraws_only_the_open`.
+**Test.** `tests/blackbox/station/test_delayed_commands.py`: `test_cancel_that_may_precede_a_close_withdraws_only_the_open`.

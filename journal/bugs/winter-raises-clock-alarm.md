@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_long_silence_raises_the_alarm_only_if_the_uptime_lacks_it` in `tests/blackbox/test_station_clock_steps.py`.
+**Test.** `test_long_silence_raises_the_alarm_only_if_the_uptime_lacks_it` in `tests/blackbox/station/test_station_clock_steps.py`.

@@ -23,4 +23,4 @@ authority can deliver neither. Issuing the identity for the replaced pump, which
 rejected because such a controller would trust the stolen pump until it had the order.
 
 **Tests.** `test_withdrawal_names_the_controllers_that_know_only_the_withdrawn_pump` and `test_withdrawal_lowers_only_the_counts_that_include_its_id`
-in `tests/blackbox/test_authority_recovery.py`.
+in `tests/blackbox/authority/test_authority_recovery.py`.

@@ -12,4 +12,4 @@ unknown, as in a file of 0.2.0.
 
 **Cost.** If neither order was submitted, `withdraw` has to run twice.
 
-**Test.** `test_withdrawn_replacement_keeps_a_separate_revocation` in `tests/blackbox/test_authority_repetition.py`.
+**Test.** `test_withdrawn_replacement_keeps_a_separate_revocation` in `tests/blackbox/authority/test_authority_repetition.py`.

@@ -9,4 +9,4 @@
 
 **Fix.** Every id that any order lists counts: cumulative orders, compactions, moves and other replacements.
 
-**Tests.** `test_withdrawal_keeps_a_revocation_that_another_order_repeats` in `tests/blackbox/test_authority_recovery.py`.
+**Tests.** `test_withdrawal_keeps_a_revocation_that_another_order_repeats` in `tests/blackbox/authority/test_authority_recovery.py`.

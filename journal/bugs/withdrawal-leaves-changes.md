@@ -13,4 +13,4 @@ restored the one that was already in force.
 earlier tables, and refuses a withdrawal beyond them.
 
 **Tests.** `test_withdrawal_restores_a_running_device_that_was_taken_as_a_spare` and
-`test_second_withdrawal_does_not_leave_the_move_of_a_replaced_pump` in `tests/blackbox/test_authority_repetition.py`.
+`test_second_withdrawal_does_not_leave_the_move_of_a_replaced_pump` in `tests/blackbox/authority/test_authority_repetition.py`.

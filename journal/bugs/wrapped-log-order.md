@@ -23,7 +23,7 @@ So the reading is either marked or discarded, and discarding would lose it.
 `ReadingsBehindAMovedControllersRestoreAreExpectedToBeUnordered` expects that. Without a known send time, a reading is also
 `unordered` if the pump's last one is more than 8 streams old, or at a former pump if the log has evicted it.
 
-**Test.** `tests/transport/holder_test.cpp`: `WrappedLogThatIsOlderThanTheLastReadingIsUnordered`,
+**Test.** `tests/pump/holder_test.cpp`: `WrappedLogThatIsOlderThanTheLastReadingIsUnordered`,
 `RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered`, `ReturnAfterALoanWithoutAClockOriginIsOrdered`,
 `RefillFromALogThatBeginsInAnOfflineBootIsOrdered`.
 

@@ -1,5 +1,5 @@
 fieldmesh_add_library(daemon
-  LINK fieldmesh::client fieldmesh::radio fieldmesh::station CLI11::CLI11 spdlog::spdlog)
+  LINK fieldmesh::client fieldmesh::radio fieldmesh::pump_store CLI11::CLI11 spdlog::spdlog)
 target_compile_definitions(fieldmesh_daemon PRIVATE FIELDMESH_VERSION="${PROJECT_VERSION}")
 
 add_executable(fieldmeshd main.cpp)

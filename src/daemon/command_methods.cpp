@@ -1,7 +1,7 @@
 #include "daemon/command_methods.h"
 
 #include "daemon/valve_condition.h"
-#include "station/valve_json.h"
+#include "pump_store/valve_json.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -172,7 +172,7 @@ std::optional<Command> CommandMethods::find_close_request(const std::string& req
 }
 
 Json CommandMethods::encode_new_command(const Command& command) const {
-  Json result = station::encode_valve_status(command);
+  Json result = encode_valve_status(command);
   result["controller_seen"] = node_.has_heard_controller(command.destination);
   return result;
 }
@@ -261,19 +261,19 @@ Json CommandMethods::encode_valve(NodeId controller, std::optional<MessageId> id
     if (!id) {
       for (const Command& command :
            store_.list_valve_commands(controller, kListedValveCommandCount)) {
-        commands.push_back(station::encode_valve_status(command));
+        commands.push_back(encode_valve_status(command));
       }
     } else if (const auto command = store_.find_command(controller, *id);
                command && command->kind == MessageKind::kValve) {
-      commands.push_back(station::encode_valve_status(*command));
+      commands.push_back(encode_valve_status(*command));
     }
     const ValveState state = node_.get_valve_state(controller);
     ValveToken token = node_.make_valve_token();
     token.version = state.version;
-    Json valve_state = station::encode_valve_state(state);
+    Json valve_state = encode_valve_state(state);
     valve_state["version_token"] = format_valve_token(token);
     return {{"valve_state", valve_state}, {"commands", commands}};
-  } catch (const station::DatabaseError& error) {
+  } catch (const DatabaseError& error) {
     throw RequestFailure(kStorageFailure, error.what());
   }
 }

@@ -3,18 +3,18 @@
 
 #include <set>
 
-#include "daemon/command_order.h"
+#include "daemon/command_sequencer.h"
 #include "daemon/expiry_converter.h"
 #include "daemon/node_role.h"
 #include "daemon/open_valve_limit.h"
 #include "pump/pump_node.h"
-#include "station/sqlite_pump_store.h"
+#include "pump_store/sqlite_pump_store.h"
 
 namespace fieldmesh::daemon {
 
 class CommandMethods {
  public:
-  CommandMethods(PumpNode& node, station::SqlitePumpStore& store, ExpiryConverter& wall_clock,
+  CommandMethods(PumpNode& node, SqlitePumpStore& store, ExpiryConverter& wall_clock,
                  SteadyTime started_at, std::optional<std::size_t> max_open_count)
       : node_(node),
         store_(store),
@@ -64,7 +64,7 @@ class CommandMethods {
   Json encode_valve(NodeId controller, std::optional<MessageId> id) const;
 
   PumpNode& node_;
-  station::SqlitePumpStore& store_;
+  SqlitePumpStore& store_;
   ExpiryConverter& wall_clock_;
   CommandOrder order_;
   OpenValveLimit open_limit_;

@@ -7,7 +7,7 @@
 #include "daemon/host_clock.h"
 #include "daemon/inbox_archive.h"
 #include "daemon/tag_archive_file.h"
-#include "station/valve_json.h"
+#include "pump_store/valve_json.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -72,7 +72,7 @@ class ControllerRole final : public NodeRole {
         std::max(node_.get_valve_close_time().value_or(now), now) - now;
     return Json{{"open", remaining > 0s},
                 {"remaining_s", remaining.count()},
-                {"version", station::format_valve_version(node_.get_valve_version())}};
+                {"version", format_valve_version(node_.get_valve_version())}};
   }
 
   Json show_settings(const Request& request) const {

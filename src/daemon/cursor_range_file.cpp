@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "host/json_document.h"
-#include "station/reading_cursor.h"
-#include "station/system_wall_clock.h"
+#include "pump_store/reading_cursor.h"
+#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -42,8 +42,8 @@ CursorRangeFile::CursorRangeFile(std::filesystem::path path, InboxCursor initial
       initial_cursor = {};
     }
   }
-  station::append_cursor_range(
-      ranges_, station::choose_cursor_range(ranges_, initial_cursor, station::get_system_time()));
+  append_cursor_range(
+      ranges_, choose_cursor_range(ranges_, initial_cursor, get_system_time()));
   save_ranges();
 }
 

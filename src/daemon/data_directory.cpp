@@ -6,7 +6,7 @@
 
 #include "client/protocol_json.h"
 #include "host/json_document.h"
-#include "station/token_file.h"
+#include "host/token_file.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -71,7 +71,7 @@ Result<> replace_access_tokens(const fs::path& directory) {
   for (const fs::path& path : {directory / "http.token", directory / "mqtt.token"}) {
     if (::unlink(path.c_str()) == 0) {
       spdlog::warn("replacing the restored {}", path.native());
-      log_failure(station::create_token_file(path));  // The station creates a missing one.
+      log_failure(create_token_file(path));  // The station creates a missing one.
     } else if (errno != ENOENT) {
       return make_failure("cannot delete {}: {}", path.native(), describe_errno());
     }

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "host/file.h"
-#include "station/database_files.h"
+#include "pump_store/database_files.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -15,7 +15,7 @@ std::filesystem::path get_marker_path(const DataDirectory& directory) {
 
 bool is_database_replaced(const DataDirectory& directory) {
   return !directory.get_boots().empty() &&
-         station::is_unused_database(directory.get_database_path());
+         is_unused_database(directory.get_database_path());
 }
 
 }  // namespace
@@ -42,7 +42,7 @@ CommandMarkFile::CommandMarkFile(const DataDirectory& directory)
   std::ignore = ::pread(file_.get(), &mark_, sizeof mark_, 0);
 }
 
-void CommandMarkFile::save_mark(const station::CommandMark& mark) {
+void CommandMarkFile::save_mark(const CommandMark& mark) {
   if (mark != mark_ && ::pwrite(file_.get(), &mark, sizeof mark, 0) == sizeof mark &&
       ::fdatasync(file_.get()) == 0) {
     mark_ = mark;

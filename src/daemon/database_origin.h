@@ -1,7 +1,7 @@
 #pragma once
 
 #include "daemon/data_directory.h"
-#include "station/command_mark.h"
+#include "pump_store/command_mark.h"
 
 namespace fieldmesh::daemon {
 
@@ -17,13 +17,13 @@ class CommandMarkFile {
  public:
   explicit CommandMarkFile(const DataDirectory& directory);
 
-  const station::CommandMark& get_mark() const { return mark_; }
+  const CommandMark& get_mark() const { return mark_; }
   /// Writes and syncs `mark` if it has changed.
-  void save_mark(const station::CommandMark& mark);
+  void save_mark(const CommandMark& mark);
 
  private:
   FileDescriptor file_;
-  station::CommandMark mark_;
+  CommandMark mark_;
 };
 
 }  // namespace fieldmesh::daemon

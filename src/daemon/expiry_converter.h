@@ -2,7 +2,7 @@
 
 #include "client/request.h"
 #include "daemon/host_clock.h"
-#include "station/system_wall_clock.h"
+#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::daemon {
 
@@ -12,7 +12,7 @@ class ExpiryConverter final : public WallClock {
  public:
   WallTime get_wall_time() override {
     update_latest_time();
-    return station::get_system_time();
+    return get_system_time();
   }
 
   std::chrono::seconds convert_expiry(std::uint64_t expires_us) {

@@ -3,7 +3,7 @@
 #include "pump/store_error.h"
 #include "pump/valve_position.h"
 #include "pump/valve_status.h"
-#include "station/system_wall_clock.h"
+#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -51,7 +51,7 @@ client::Json OpenValveLimit::describe_usage(const client::Request& request) {
 
 void OpenValveLimit::load_stored_opens() {
   if (has_loaded_opens_) return;
-  const WallTime now = station::get_system_time();
+  const WallTime now = get_system_time();
   try {
     for (const ControllerStatus& controller : node_.list_controllers()) {
       if (is_confirmed_closed(controller.id)) continue;

@@ -1,7 +1,7 @@
 #include "daemon/ping.h"
 
 #include "pump/pump_node.h"
-#include "station/diagnostics.h"
+#include "pump_store/diagnostics.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -38,8 +38,8 @@ class Ping final : public Stream {
     const std::optional<PingResult> result = pump_.find_ping_result(controller_);
     if (!result || result->sent_at + 1ms < started_at_) return std::nullopt;
     Json json{{"controller", controller_}, {"round_trip_ms", result->round_trip / 1ms}};
-    json.update(station::encode_device_report_json(result->reply.report));
-    json["neighbors"] = station::encode_neighbors(result->reply.links);
+    json.update(encode_device_report_json(result->reply.report));
+    json["neighbors"] = encode_neighbors(result->reply.links);
     return json;
   }
 

@@ -10,11 +10,11 @@
 #include "daemon/restore_handler.h"
 #include "daemon/settings_methods.h"
 #include "daemon/summary_methods.h"
-#include "station/reading_cursor.h"
-#include "station/schema.h"
-#include "station/sqlite_pump_store.h"
-#include "station/system_wall_clock.h"
-#include "station/uptime_record.h"
+#include "pump_store/reading_cursor.h"
+#include "pump_store/schema.h"
+#include "pump_store/sqlite_pump_store.h"
+#include "pump_store/system_wall_clock.h"
+#include "pump_store/uptime_record.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -26,7 +26,7 @@ constexpr std::uint32_t kPruneBatchSize = 50;
 
 class PumpRole final : public NodeRole {
  public:
-  PumpRole(const RoleContext& context, station::Database database, bool is_replaced,
+  PumpRole(const RoleContext& context, Database database, bool is_replaced,
            FarmRecords records, SiteListWatcher site_list, SteadyTime started_at,
            std::optional<std::size_t> max_open_count)
       : directory_(context.directory),
@@ -107,7 +107,7 @@ class PumpRole final : public NodeRole {
     request.reject_unknown_fields();
     std::set<NodeId> ids;
     for (const ControllerStatus& controller : node_.list_controllers()) {
-      const auto silence = std::chrono::abs(station::get_system_time() - controller.last_seen_at);
+      const auto silence = std::chrono::abs(get_system_time() - controller.last_seen_at);
       if ((!controller.is_moved_away || (has_standby_ids && controller.is_on_standby)) &&
           (!max_silence || silence < *max_silence))
         ids.insert(controller.id);
@@ -143,7 +143,7 @@ class PumpRole final : public NodeRole {
     const auto boot = request.take_optional<client::BootId>("boot");
     if (through <= request.get_read_cursor() && !boot) return through;
     const InboxCursor end = store_.get_last_inbox_cursor();
-    if (boot && to_underlying(through) < station::kMinCursorOffset) {
+    if (boot && to_underlying(through) < kMinCursorOffset) {
       const InboxCursor shared = find_shared_cursor(directory_.get_boots(), *boot, through);
       if (shared <= end) return shared;
     } else if (const auto translation = translate_reading_cursor(
@@ -179,9 +179,9 @@ class PumpRole final : public NodeRole {
 
   DataDirectory& directory_;
   SiteListWatcher site_list_;
-  station::UptimeRecorder uptime_{directory_.get_database_path().parent_path()};
+  UptimeRecorder uptime_{directory_.get_database_path().parent_path()};
   ExpiryConverter wall_clock_;
-  station::SqlitePumpStore store_;
+  SqlitePumpStore store_;
   PumpNode node_;
   CommandMethods commands_;
   RestoreHandler restore_;
@@ -195,8 +195,8 @@ Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context,
                                                    std::optional<std::size_t> max_open_count) {
   const SteadyTime started_at = find_daemon_start_time();
   const bool is_replaced = detect_database_replacement(context.directory);
-  FIELDMESH_TRY_ASSIGN(station::Database database,
-                       station::open_station_database(context.directory.get_database_path()));
+  FIELDMESH_TRY_ASSIGN(Database database,
+                       open_station_database(context.directory.get_database_path()));
   context.directory.upgrade_manifest();
   SiteListWatcher site_list(site_list_path, context.identity.root_key);
   return std::make_unique<PumpRole>(context, std::move(database), is_replaced,

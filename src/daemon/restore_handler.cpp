@@ -8,7 +8,7 @@ constexpr std::array<std::string_view, 3> kMarkerTexts{"", "unserved\n", "lost d
 
 }  // namespace
 
-RestoreHandler::RestoreHandler(DataDirectory& directory, station::SqlitePumpStore& store,
+RestoreHandler::RestoreHandler(DataDirectory& directory, SqlitePumpStore& store,
                                PumpNode& node, CommandMethods& commands, bool is_replaced,
                                FarmRecords records)
     : directory_(directory),

@@ -12,7 +12,7 @@ class RestoreHandler {
  public:
   /// `is_replaced` is the result of detect_database_replacement(). Call it before the node's first
   /// timer. Throws std::runtime_error if a restore cannot be recorded.
-  RestoreHandler(DataDirectory& directory, station::SqlitePumpStore& store, PumpNode& node,
+  RestoreHandler(DataDirectory& directory, SqlitePumpStore& store, PumpNode& node,
                  CommandMethods& commands, bool is_replaced, FarmRecords records);
 
   /// True if this run has started from a restored directory or a replaced database.
@@ -35,7 +35,7 @@ class RestoreHandler {
   void update_unconfirmed_marker();
 
   DataDirectory& directory_;
-  station::SqlitePumpStore& store_;
+  SqlitePumpStore& store_;
   PumpNode& node_;
   CommandMethods& commands_;
   CommandMarkFile command_mark_;

@@ -52,7 +52,7 @@ Json show_settings(PumpNode& node, Request& request) {
   return encode_settings_statuses(node, ids);
 }
 
-Json change_settings(PumpNode& node, const station::SqlitePumpStore& store, Request& request) {
+Json change_settings(PumpNode& node, const SqlitePumpStore& store, Request& request) {
   const std::vector<NodeId> ids = take_controller_ids(request);
   const auto changes = parse_setting_changes(request.take_required<std::string>("settings"));
   request.reject_unknown_fields();

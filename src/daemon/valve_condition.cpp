@@ -2,7 +2,7 @@
 
 #include <regex>
 
-#include "station/valve_json.h"
+#include "pump_store/valve_json.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -15,7 +15,7 @@ std::optional<ValveToken> parse_valve_token(const std::string& text) {
   std::smatch fields;
   if (text.size() > kMaxTokenLength || !std::regex_match(text, fields, kPattern))
     return std::nullopt;
-  const ValveToken token{station::parse_valve_version(fields.str(1)),
+  const ValveToken token{parse_valve_version(fields.str(1)),
                          StreamId{std::stoull(fields.str(2), nullptr, 16)},
                          std::stoull(fields.str(3)), Instant{Duration{std::stoll(fields.str(4))}}};
   if (!token.version && fields.length(1) > 0) return std::nullopt;
@@ -26,7 +26,7 @@ std::optional<ValveToken> parse_valve_token(const std::string& text) {
 
 std::string format_valve_token(const ValveToken& token) {
   return fmt::format("{}@{:016x}.{}.{}",
-                     token.version ? station::format_valve_version(*token.version) : "",
+                     token.version ? format_valve_version(*token.version) : "",
                      to_underlying(token.boot_stream), token.command_count,
                      token.read_at.time_since_epoch().count());
 }
@@ -39,7 +39,7 @@ void take_valve_condition(client::Request& request, ValveCommand& command, OpenO
   }
   const auto text = request.take_optional<std::string>("if_version");
   if (!text) return;
-  command.if_version = station::parse_valve_version(*text);
+  command.if_version = parse_valve_version(*text);
   if (is_open) origin.token = parse_valve_token(*text);
   if (command.if_version || origin.token) return;
   throw client::RequestFailure(client::kBadRequest,

@@ -7,7 +7,7 @@
 
 #include "pump/command_dispatcher.h"
 #include "pump/inventory_requester.h"
-#include "pump/loan_tracker.h"
+#include "pump/assignment_tracker.h"
 #include "pump/pump_session.h"
 #include "pump/quarantine.h"
 #include "pump/summary_exchange.h"

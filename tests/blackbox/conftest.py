@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from local_mesh import PUMP, RELAY, ROSTER, SCENARIO, THIEF, LocalMesh
-from local_station import LocalStation
+from support.local_mesh import PUMP, RELAY, ROSTER, SCENARIO, THIEF, LocalMesh
+from support.local_station import LocalStation
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 

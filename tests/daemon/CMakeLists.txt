@@ -1,9 +1,9 @@
 fieldmesh_add_test(daemon LINK fieldmesh::daemon)
 
-# Loaded by tests/blackbox/test_wall_clock.py.
+# Loaded by tests/blackbox/daemon/test_wall_clock.py.
 add_library(clock_offset MODULE preload/clock_offset.cpp)
 set_target_properties(clock_offset PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
 
-# Loaded by tests/blackbox/faulty_disk.py.
+# Loaded by tests/blackbox/support/faulty_disk.py.
 add_library(faulty_disk MODULE preload/faulty_disk.cpp)
 set_target_properties(faulty_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "station/system_wall_clock.h"
+#include "pump_store/system_wall_clock.h"
 #include "support/temporary_directory.h"
 
 namespace fieldmesh::daemon {
@@ -68,7 +68,7 @@ struct UnanchoredDirectoryTest : DataDirectoryTest {
     EXPECT_TRUE(open_directory());  // A controller's directory has no anchor either.
     identity.certificate.role = Role::kPump;
     std::this_thread::sleep_for(20ms);
-    const WallTime contact_time = station::get_system_time();
+    const WallTime contact_time = get_system_time();
     for (const char* name : {"flash.bin", "station.db", "http.token"})
       EXPECT_TRUE(write_file_atomically(path / name, "old"));
     return contact_time;

@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "sim/simulated_mesh.h"
+#include "support/simulated_mesh.h"
 
 namespace fieldmesh::harness {
 

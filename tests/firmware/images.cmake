@@ -22,7 +22,7 @@ add_test_image(cost_benchmark cost_meter.cpp metered_mesh.cpp test_authority.cpp
 target_link_libraries(cost_benchmark.elf PRIVATE pump)
 target_compile_options(cost_benchmark.elf PRIVATE -fexceptions)
 
-# The controller with another protocol version, for tests/blackbox/test_firmware_update.py.
+# The controller with another protocol version, for tests/blackbox/firmware/test_firmware_update.py.
 add_mps2_application(mps2_next_application ${mps2_root}/controller_board.cpp
-                     ${repository_root}tests/update/next_protocol/labels.cpp)
+                     ${repository_root}tests/core/update/next_protocol/labels.cpp)
 target_link_options(mps2_next_application.elf PRIVATE LINKER:--wrap=crypto_generichash_update)

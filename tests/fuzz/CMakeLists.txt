@@ -10,9 +10,9 @@ if(FIELDMESH_FUZZ)
   # Single files, because their libraries take minutes to build with instrumentation.
   set(extra_sources src/client/protocol_json.cpp src/client/request.cpp
       src/harness/scenario.cpp src/harness/toml_reader.cpp
-      src/station/service/codec_set.cpp src/station/service/payload_codec.cpp
-      src/station/service/program.cpp src/station/service/site_index.cpp
-      tests/mesh/scripted_device.cpp tests/mesh/test_mesh.cpp
+      src/station/codec_set.cpp src/station/payload_codec.cpp
+      src/station/program.cpp src/station/site_index.cpp
+      tests/support/mesh/scripted_device.cpp tests/support/mesh/test_mesh.cpp
       tests/radio/test_field.cpp)
   list(TRANSFORM extra_sources PREPEND ${PROJECT_SOURCE_DIR}/)
   add_executable(fieldmesh_fuzz ${extra_sources})

@@ -4,7 +4,7 @@
 // An input is a list of records: page 1, type 1, size 1, payload. Type 0 writes the bare payload.
 #include "core/storage/crc32.h"
 #include "fuzz/fuzz_target.h"
-#include "mesh/node_device.h"
+#include "support/mesh/node_device.h"
 
 namespace fieldmesh::fuzz {
 namespace {

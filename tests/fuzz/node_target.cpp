@@ -4,7 +4,7 @@
 // NodeDevice checks the revocation rules, TestMesh detects busy loops, and AuditingCrypto detects
 // a repeated nonce.
 #include "fuzz/fuzz_target.h"
-#include "mesh/scripted_device.h"
+#include "support/mesh/scripted_device.h"
 
 namespace fieldmesh::fuzz {
 namespace {

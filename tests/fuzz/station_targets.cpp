@@ -3,8 +3,8 @@
 
 #include "client/request.h"
 #include "fuzz/fuzz_target.h"
-#include "station/service/codec_set.h"
-#include "station/service/program.h"
+#include "station/codec_set.h"
+#include "station/program.h"
 
 namespace fieldmesh::fuzz {
 namespace {

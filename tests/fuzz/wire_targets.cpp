@@ -7,7 +7,7 @@
 #include "core/transport/session_handshake.h"
 #include "core/valve/valve_segment.h"
 #include "fuzz/fuzz_target.h"
-#include "mesh/node_device.h"
+#include "support/mesh/node_device.h"
 
 namespace fieldmesh::fuzz {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "station/service/codec_set.h"
+#include "station/codec_set.h"
 
 namespace fieldmesh::station {
 namespace {

@@ -1,4 +1,4 @@
-#include "station/service/health.h"
+#include "station/health.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "host/time_text.h"
-#include "station/service/valve_attempt.h"
+#include "station/valve_attempt.h"
 
 namespace fieldmesh::station {
 namespace {

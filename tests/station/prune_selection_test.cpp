@@ -1,8 +1,8 @@
-#include "station/service/prune_selection.h"
+#include "station/prune_selection.h"
 
 #include <gtest/gtest.h>
 
-#include "station/station_fixture.h"
+#include "support/pump_store_fixture.h"
 
 namespace fieldmesh::station {
 namespace {

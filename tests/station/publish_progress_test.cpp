@@ -1,4 +1,4 @@
-#include "station/service/publish_progress.h"
+#include "station/publish_progress.h"
 
 #include <gtest/gtest.h>
 

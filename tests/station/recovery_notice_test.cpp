@@ -1,9 +1,9 @@
-#include "station/service/recovery_notice.h"
+#include "station/recovery_notice.h"
 
 #include <gmock/gmock.h>
 
-#include "station/service/reading_alarms.h"
-#include "station/station_fixture.h"
+#include "station/reading_alarms.h"
+#include "support/pump_store_fixture.h"
 
 namespace fieldmesh::station {
 namespace {

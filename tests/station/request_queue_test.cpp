@@ -1,4 +1,4 @@
-#include "station/service/request_queue.h"
+#include "station/request_queue.h"
 
 #include <gtest/gtest.h>
 

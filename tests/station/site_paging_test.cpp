@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "station/service/reading_query.h"
-#include "station/station_fixture.h"
+#include "station/reading_query.h"
+#include "support/pump_store_fixture.h"
 
 namespace fieldmesh::station {
 namespace {

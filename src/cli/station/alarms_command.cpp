@@ -1,5 +1,5 @@
 #include "cli/station/station_command.h"
-#include "station/service/alarm_monitor.h"
+#include "station/alarm_monitor.h"
 
 namespace fieldmesh::station {
 namespace {

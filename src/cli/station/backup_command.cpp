@@ -1,6 +1,6 @@
 #include "cli/station/station_command.h"
 #include "cli/terminal.h"
-#include "station/service/backup.h"
+#include "station/backup.h"
 
 namespace fieldmesh::station {
 namespace {

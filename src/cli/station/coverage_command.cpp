@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
 #include "cli/station/station_command.h"
-#include "station/service/coverage_json.h"
-#include "station/service/recovery_notice.h"
-#include "station/service/time_text.h"
-#include "station/system_wall_clock.h"
+#include "station/coverage_json.h"
+#include "station/recovery_notice.h"
+#include "station/time_text.h"
+#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::station {
 namespace {

@@ -2,9 +2,9 @@
 
 #include "cli/station/station_command.h"
 #include "cli/terminal.h"
-#include "station/service/csv_export.h"
-#include "station/service/irrigation_log.h"
-#include "station/service/reading_merge.h"
+#include "station/csv_export.h"
+#include "station/irrigation_log.h"
+#include "station/reading_merge.h"
 
 namespace fieldmesh::station {
 namespace {

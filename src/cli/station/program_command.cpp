@@ -2,8 +2,8 @@
 
 #include "cli/station/station_command.h"
 #include "host/duration_text.h"
-#include "station/service/program_requests.h"
-#include "station/service/program_scheduler.h"
+#include "station/program_requests.h"
+#include "station/program_scheduler.h"
 
 namespace fieldmesh::station {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/station/station_command.h"
 #include "cli/terminal.h"
-#include "station/service/restore.h"
+#include "station/restore.h"
 
 namespace fieldmesh::station {
 namespace {

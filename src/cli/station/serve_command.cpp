@@ -10,8 +10,8 @@
 #include "host/duration_text.h"
 #include "host/file.h"
 #include "host/site_list.h"
-#include "station/service/background_tasks.h"
-#include "station/service/http_server.h"
+#include "station/background_tasks.h"
+#include "station/http_server.h"
 
 namespace fieldmesh::station {
 namespace {

@@ -4,7 +4,7 @@
 #include <iostream>
 
 #include "cli/node_connection.h"
-#include "station/service/node_files_copy.h"
+#include "station/node_files_copy.h"
 
 namespace fieldmesh::station {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "station/service/reading_query.h"
+#include "station/reading_query.h"
 
 namespace fieldmesh::station {
 

@@ -1,6 +1,6 @@
 #include "cli/station/station_command.h"
-#include "station/service/access_token.h"
-#include "station/service/named_token.h"
+#include "station/access_token.h"
+#include "station/named_token.h"
 
 namespace fieldmesh::station {
 namespace {

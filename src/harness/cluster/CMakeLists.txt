@@ -1,2 +1,2 @@
 fieldmesh_add_library(cluster RECURSE LINK fieldmesh::adversary fieldmesh::audit fieldmesh::daemon
-                      fieldmesh::flash fieldmesh::station)
+                      fieldmesh::flash fieldmesh::pump_store)

@@ -6,8 +6,8 @@
 #include "harness/adversary/thief.h"
 #include "pump/pump_node.h"
 #include "radio/udp/endpoint.h"
-#include "station/schema.h"
-#include "station/sqlite_pump_store.h"
+#include "pump_store/schema.h"
+#include "pump_store/sqlite_pump_store.h"
 
 namespace fieldmesh::cluster {
 namespace {
@@ -33,8 +33,8 @@ class StolenRole final : public daemon::NodeRole, private Node, private WallCloc
       return {};
     }
     WallClock& wall_clock = *this;
-    FIELDMESH_TRY_ASSIGN(station::Database database,
-                         station::open_station_database(context.directory.get_database_path()));
+    FIELDMESH_TRY_ASSIGN(Database database,
+                         open_station_database(context.directory.get_database_path()));
     pump_store_.emplace(std::move(database), wall_clock);
     firmware_ = &pump_.emplace(platform, context.identity, context.settings, *pump_store_,
                                wall_clock, context.observer);
@@ -79,7 +79,7 @@ class StolenRole final : public daemon::NodeRole, private Node, private WallCloc
 
   harness::Thief thief_;
   std::optional<ControllerNode> controller_;
-  std::optional<station::SqlitePumpStore> pump_store_;
+  std::optional<SqlitePumpStore> pump_store_;
   std::optional<PumpNode> pump_;
   Node* firmware_ = nullptr;
 };

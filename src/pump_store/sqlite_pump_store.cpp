@@ -1,0 +1,367 @@
+#include "pump_store/sqlite_pump_store.h"
+
+#include "host/text.h"
+#include "pump/controller_record.h"
+#include "pump/valve_status.h"
+#include "pump_store/clock_runs.h"
+#include "pump_store/database_files.h"
+#include "pump_store/inbox_pruning.h"
+#include "pump_store/inbox_query.h"
+#include "pump_store/range_table.h"
+#include "pump_store/reading_cursor.h"
+#include "pump_store/schema.h"
+#include "pump_store/valve_changes.h"
+
+namespace fieldmesh {
+namespace {
+
+bool is_reading(const InboxMessage& message) { return message.kind != MessageKind::kValve; }
+
+/// True if a refusal of `batch` tells a client that its request has had no effect.
+bool has_refusable_request(const PumpBatch& batch) {
+  return batch.has_settings_request || !batch.cancels.empty() ||
+         std::ranges::any_of(batch.commands, [](const Command& command) {
+           return command.accepted_at != Instant{} &&
+                  (command.kind != MessageKind::kValve ||
+                   make_valve_status(command).command.action != ValveAction::kClose);
+         });
+}
+
+template <typename... Values>
+std::vector<Command> query_commands(const Database& database, std::string_view clauses,
+                                    const Values&... values) {
+  Query row = database.start_query(
+      fmt::format("SELECT destination, stream, sequence, kind, payload, created_at_ms, state, "
+                  "valve_outcome, updated_at_ms, request_id FROM commands {}",
+                  clauses),
+      values...);
+  std::vector<Command> commands;
+  while (row.fetch_row()) {
+    commands.push_back({.destination = row.get_integer<NodeId>(0),
+                        .id = {row.get_integer<StreamId>(1), row.get_integer<SequenceNumber>(2)},
+                        .kind = row.get_integer<MessageKind>(3),
+                        .payload = Payload(row.get_blob(4, kMaxPayloadBytes)),
+                        .created_at = row.get_time(5),
+                        .request_id = std::string(to_string_view(row.get_blob(9))),
+                        .state = row.get_integer<MessageState>(6),
+                        .valve_outcome = row.get_integer<ValveOutcome>(7),
+                        .updated_at = row.get_time(8)});
+  }
+  return commands;
+}
+
+template <typename... Values>
+std::vector<Command> select_commands(const Database& database, std::string_view clauses,
+                                     const Values&... values) {
+  try {
+    return query_commands(database, clauses, values...);
+  } catch (const CorruptDatabaseError&) {
+    // If the damage is in an index, the table still has the answer.
+    return query_commands(database, fmt::format("NOT INDEXED {}", clauses), values...);
+  }
+}
+
+}  // namespace
+
+SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintmax_t reserved_bytes)
+    : database_(std::move(database)),
+      clock_(clock),
+      reserved_bytes_(reserved_bytes),
+      last_cursor_(database_.query_integer<InboxCursor>(
+          "SELECT coalesce((SELECT max(cursor) FROM inbox), "
+          "(SELECT last_pruned_cursor FROM inbox_pruning))")) {}
+
+bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
+  std::optional<CommandMark> next_mark;
+  if (const auto mark = std::exchange(command_mark_, std::nullopt))
+    try_store_access([&] { next_mark = add_batch_counts(database_, *mark, batch); });
+  if (!batch.refilling_ids.empty())
+    try_store_access([&] { renumber_reused_cursors(batch.refilling_ids); });
+  std::optional<std::size_t> uncertain_count_before;
+  try {
+    if (std::ranges::any_of(batch.messages, is_reading)) check_available_space();
+    if (has_refusable_request(batch)) {
+      // A disk that is already failing refuses this, before it has been given the request.
+      database_.run_transaction([this] { rewrite_header(); });
+      uncertain_count_before = database_.get_uncertain_commit_count();
+    }
+    database_.run_transaction([&] {
+      // Only a transaction that writes a page shows that the disk has recovered.
+      if (has_failed_) rewrite_header();
+      if (pending_range_) insert_cursor_range(database_, *pending_range_);
+      if (!batch.messages.empty()) insert_messages(batch.messages);
+      disk_loss_log_.write_batch(database_, batch, clock_.get_wall_time());
+      write_ranges(database_, batch.ranges);
+      for (const auto& [id, bytes] : batch.controllers) {
+        database_.execute_statement("REPLACE INTO controllers VALUES (?, ?)", id, bytes);
+      }
+
+      record_valve_changes(database_, batch, last_cursor_);
+      for (const Command& command : batch.commands) upsert_command(command);
+      for (const auto& [destination, request_id] : batch.cancels) {
+        if (request_id.empty()) continue;
+        database_.execute_statement("REPLACE INTO cancel_requests VALUES (?, ?)",
+                                    to_bytes(request_id), destination);
+      }
+      for (const auto& [id, reporter] : batch.heard_devices) {
+        if (has_lost_heard_devices_) break;
+        database_.execute_statement("INSERT OR REPLACE INTO heard_devices VALUES (?, ?)", id,
+                                    reporter);
+      }
+      for (const auto& [id, row] : batch.settings) {
+        database_.execute_statement(
+            "REPLACE INTO settings VALUES (?1, ?2, ?3, iif(?4, ?5, NULL), ?6)", id, row.desired,
+            row.reported ? *row.reported : ByteView(), row.reported.has_value(), row.reported_at,
+            row.has_dropped_values);
+      }
+      if (batch.table_version && !has_lost_table_version_) {
+        database_.execute_statement("REPLACE INTO assignment_table (rowid, version) VALUES (1, ?)",
+                                    *batch.table_version);
+      }
+      if (batch.borrowed_ids && !has_lost_borrowed_ids_) {
+        database_.execute_statement("DELETE FROM borrowed_ids");
+        for (const NodeId id : *batch.borrowed_ids)
+          database_.execute_statement("INSERT INTO borrowed_ids VALUES (?)", id);
+      }
+    });
+  } catch (const std::runtime_error& error) {
+    commit_error_ = error.what();
+    has_failed_ = true;
+    if (uncertain_count_before && uncertain_count_before != database_.get_uncertain_commit_count())
+      ++uncertain_batch_count_;
+    return false;
+  }
+  has_failed_ = false;
+  disk_loss_log_.handle_commit();
+  pending_range_.reset();
+  command_mark_ = next_mark;
+  has_command_change_ |= !batch.commands.empty();
+  for (const ControllerRow& row : batch.controllers)
+    has_command_change_ |= written_controller_ids_.insert(row.id).second;
+  if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
+  return true;
+}
+
+CommandMark SqlitePumpStore::query_command_mark() {
+  command_mark_ = command_mark_ ? update_newest_command(database_, *command_mark_)
+                                : station::query_command_mark(database_);
+  return *command_mark_;
+}
+
+void SqlitePumpStore::rewrite_header() {
+  database_.execute_script(fmt::format("PRAGMA user_version = {}", kSchemaVersion));
+}
+
+void SqlitePumpStore::start_cursor_range() {
+  client::CursorRanges ranges;
+  // With a damaged table no reading cursor can be given out, but commands must still work.
+  if (!try_store_access([&] { ranges = load_cursor_ranges(database_); })) return;
+  pending_range_ = choose_cursor_range(ranges, last_cursor_, clock_.get_wall_time());
+  std::ignore = commit_batch({});
+}
+
+void SqlitePumpStore::renumber_reused_cursors(const std::set<NodeId>& refilling_ids) {
+  if (disk_loss_log_.has_known_loss(database_)) return;
+  if (const auto range = choose_renumbering_range(database_, list_cursor_ranges(), refilling_ids,
+                                                  last_cursor_, clock_.get_wall_time())) {
+    pending_range_ = range;
+  }
+}
+
+client::CursorRanges SqlitePumpStore::list_cursor_ranges() const {
+  client::CursorRanges ranges = load_cursor_ranges(database_);
+  if (pending_range_) append_cursor_range(ranges, *pending_range_);
+  return ranges;
+}
+
+void SqlitePumpStore::check_available_space() {
+  const char* path = sqlite3_db_filename(database_.get_handle(), "main");
+  std::uintmax_t available_bytes = std::filesystem::space(path).available;
+  check_log_size(available_bytes);
+  if (available_bytes >= reserved_bytes_) return;
+  // A log that has grown under a reader may hold the missing space.
+  if (database_.measure_log_bytes() > kReservedLogBytes && database_.get_files().empty_log())
+    available_bytes = std::filesystem::space(path).available;
+  available_bytes += database_.query_integer<std::uintmax_t>(
+      "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size");
+  if (available_bytes >= reserved_bytes_) return;
+  throw DatabaseError(
+      fmt::format("{}: the disk is full, with less than the reserve of {} bytes available", path,
+                  reserved_bytes_));
+}
+
+void SqlitePumpStore::check_log_size(std::uintmax_t available_bytes) {
+  const std::uintmax_t log_bytes = database_.measure_log_bytes();
+  if (log_bytes <= std::clamp(available_bytes, kMaxNormalLogBytes, kMaxLogBytes)) return;
+  if (database_.get_files().empty_log()) return;
+  throw DatabaseError(fmt::format(
+      "the write-ahead log has reached {} MB; end the program that holds a read transaction",
+      log_bytes / 1'000'000));
+}
+
+void SqlitePumpStore::insert_messages(const std::vector<InboxMessage>& messages) {
+  const WallTime now = clock_.get_wall_time();
+  record_clock_run(database_, messages.front().cursor, now);
+  database_.execute_statement(
+      "INSERT INTO inbox_minutes SELECT ?1, ?2 "
+      "WHERE ?2 IS NOT (SELECT minute_ms FROM inbox_minutes ORDER BY first_cursor DESC LIMIT 1)",
+      messages.front().cursor, WallTime{std::chrono::floor<std::chrono::minutes>(now)});
+  for (const InboxMessage& message : messages) {
+    database_.execute_statement("INSERT INTO inbox VALUES (?, ?, ?, ?, ?, ?, ?, nullif(?, 0))",
+                                message.cursor, message.source, message.id.stream,
+                                message.id.sequence, message.kind, now, message.payload,
+                                to_column_time(message.sent_at));
+    if (message.sent_error.count() == 0) continue;
+    database_.execute_statement("REPLACE INTO send_time_errors VALUES (?, ?)", message.cursor,
+                                message.sent_error.count());
+  }
+}
+
+void SqlitePumpStore::upsert_command(const Command& command) {
+  database_.execute_statement(
+      "INSERT INTO commands VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, nullif(?10, x'')) "
+      "ON CONFLICT DO UPDATE SET state = ?7, valve_outcome = ?8, updated_at_ms = ?9",
+      command.destination, command.id.stream, command.id.sequence, command.kind, command.payload,
+      command.created_at, command.state, command.valve_outcome, command.updated_at,
+      to_bytes(command.request_id));
+}
+
+std::vector<ControllerRow> SqlitePumpStore::load_controllers() const {
+  std::vector<ControllerRow> rows;
+  Query query = database_.start_query("SELECT id, state FROM controllers ORDER BY id");
+  while (query.fetch_row()) {
+    const ByteView state = query.get_blob(1);
+    rows.push_back({query.get_integer<NodeId>(0), {state.begin(), state.end()}});
+  }
+  return rows;
+}
+
+HeardDeviceMap SqlitePumpStore::load_heard_devices() const {
+  HeardDeviceMap devices;
+  has_lost_heard_devices_ = !try_store_access([&] {
+    for (Query row = database_.start_query("SELECT id, reporter FROM heard_devices");
+         row.fetch_row();)
+      devices.emplace(row.get_integer<NodeId>(0), row.get_integer<NodeId>(1));
+  });
+  return devices;
+}
+
+std::map<NodeId, SettingsRow> SqlitePumpStore::load_settings() const {
+  std::map<NodeId, SettingsRow> rows;
+  Query query = database_.start_query(
+      "SELECT controller, desired, reported, reported_at_ms, reported_at_ms NOT NULL, "
+      "has_dropped_values FROM "
+      "settings");
+  while (query.fetch_row()) {
+    SettingsRow& row = rows[query.get_integer<NodeId>(0)];
+    const ByteView desired = query.get_blob(1);
+    row.desired.assign(desired.begin(), desired.end());
+    row.has_dropped_values = query.get_integer<bool>(5);
+    if (!query.get_integer<bool>(4)) continue;
+    const ByteView reported = query.get_blob(2);
+    row.reported.emplace(reported.begin(), reported.end());
+    row.reported_at = query.get_time(3);
+  }
+  return rows;
+}
+
+std::set<NodeId> SqlitePumpStore::load_borrowed_ids() const {
+  std::set<NodeId> ids;
+  has_lost_borrowed_ids_ = !try_store_access([&] {
+    for (Query row = database_.start_query("SELECT id FROM borrowed_ids"); row.fetch_row();)
+      ids.insert(row.get_integer<NodeId>(0));
+  });
+  return ids;
+}
+
+std::optional<std::uint16_t> SqlitePumpStore::load_table_version() const {
+  std::optional<std::uint16_t> version;
+  has_lost_table_version_ = !try_store_access([&] {
+    Query row = database_.start_query("SELECT version FROM assignment_table");
+    if (row.fetch_row()) version = row.get_integer<std::uint16_t>(0);
+  });
+  return version;
+}
+
+std::vector<Command> SqlitePumpStore::load_queued_commands() const {
+  return select_commands(database_, "WHERE state = ? ORDER BY position", MessageState::kQueued);
+}
+
+std::vector<ReadingRange> SqlitePumpStore::load_ranges(NodeId source) const {
+  return station::load_ranges(database_, source);
+}
+
+std::optional<ControllerRow> SqlitePumpStore::find_controller(NodeId id) const {
+  Query query = database_.start_query("SELECT state FROM controllers WHERE id = ?", id);
+  if (!query.fetch_row()) return std::nullopt;
+  const ByteView state = query.get_blob(0);
+  return ControllerRow{id, {state.begin(), state.end()}};
+}
+
+std::optional<Command> SqlitePumpStore::find_command(NodeId destination, MessageId id) const {
+  const auto commands =
+      select_commands(database_, "WHERE destination = ? AND stream = ? AND sequence = ?",
+                      destination, id.stream, id.sequence);
+  if (commands.empty()) return std::nullopt;
+  return commands.front();
+}
+
+std::optional<Command> SqlitePumpStore::find_request(std::string_view request_id) const {
+  const auto commands = select_commands(
+      database_,
+      "WHERE request_id IN (?1, (SELECT request_id FROM request_aliases WHERE alias = ?1))",
+      to_bytes(request_id));
+  if (commands.empty()) return std::nullopt;
+  return commands.front();
+}
+
+std::vector<Command> SqlitePumpStore::list_valve_commands(NodeId destination,
+                                                          std::size_t max_count) const {
+  return select_commands(database_,
+                         "WHERE destination = ? AND kind = ? ORDER BY position DESC LIMIT ?",
+                         destination, MessageKind::kValve, max_count);
+}
+
+std::vector<Command> SqlitePumpStore::list_unreported_commands(NodeId destination) const {
+  static_assert(to_underlying(ValveOutcome::kUncertain) == 10, "see the index unreported_commands");
+  return select_commands(database_,
+                         "INDEXED BY unreported_commands "
+                         "WHERE destination = ? AND kind = 1 AND valve_outcome IN (0, 10)",
+                         destination);
+}
+
+std::optional<NodeId> SqlitePumpStore::find_cancel(std::string_view request_id) const {
+  Query query = database_.start_query(
+      "SELECT destination FROM cancel_requests "
+      "WHERE request_id IN (?1, (SELECT request_id FROM request_aliases WHERE alias = ?1))",
+      to_bytes(request_id));
+  if (!query.fetch_row()) return std::nullopt;
+  return query.get_integer<NodeId>(0);
+}
+
+std::optional<InboxMessage> SqlitePumpStore::read_inbox(InboxCursor cursor) const {
+  const auto messages = query_inbox(database_, {.after = cursor, .max_count = 1});
+  if (messages.empty()) return std::nullopt;
+  return messages.front().message;
+}
+
+std::size_t SqlitePumpStore::prune_commands(const CommandPage& page) {
+  std::size_t deleted_count = 0;
+  database_.run_transaction([&] { deleted_count = delete_commands(database_, page); });
+  return deleted_count;
+}
+
+Result<std::size_t> SqlitePumpStore::prune_inbox(InboxCursor last, std::uint32_t max_count) {
+  std::size_t deleted_count = 0;
+  try {
+    // On a full disk, the migration of an older schema needs the pages that this frees.
+    database_.run_before_deferred_script([&] {
+      deleted_count = delete_oldest_messages(database_, std::min(last, last_cursor_), max_count);
+    });
+  } catch (const DatabaseError& error) {
+    return make_failure("cannot prune {}", error.what());
+  }
+  return deleted_count;
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <utility>
+
+#include "host/result.h"
+#include "pump/pump_store.h"
+#include "pump_store/command_mark.h"
+#include "pump_store/command_pruning.h"
+#include "pump_store/disk_loss_log.h"
+#include "pump_store/reading_cursor.h"
+#include "pump_store/stored_coverage.h"
+
+namespace fieldmesh {
+
+/// The PumpStore of fieldmeshd, and the database's only writer. A failed read throws DatabaseError.
+class SqlitePumpStore final : public PumpStore {
+ public:
+  /// Readings leave this much space for commands, and for the other programs of the host.
+  static constexpr std::uintmax_t kDefaultReservedBytes = std::uintmax_t{32} << 20U;
+
+  /// Nothing can evict another program's read transaction, during which the write-ahead log grows.
+  /// It may take half of the free space, up to this size: 3.7 hours of a pump's readings.
+  static constexpr std::uintmax_t kMaxLogBytes = std::uintmax_t{8} << 30U;
+  /// Four times the size to which SQLite truncates a log that no reader holds.
+  static constexpr std::uintmax_t kMaxNormalLogBytes = std::uintmax_t{64} << 20U;
+
+  /// `database` comes from open_station_database(), and `clock` gives the receive times. Batches
+  /// with readings are refused while less than `reserved_bytes` of space is available.
+  SqlitePumpStore(Database database, WallClock& clock,
+                  std::uintmax_t reserved_bytes = kDefaultReservedBytes);
+
+  bool commit_batch(const PumpBatch& batch) override;
+  std::vector<ControllerRow> load_controllers() const override;
+  std::vector<Command> load_queued_commands() const override;
+  std::set<NodeId> load_borrowed_ids() const override;
+  std::optional<std::uint16_t> load_table_version() const override;
+  HeardDeviceMap load_heard_devices() const override;
+  std::map<NodeId, SettingsRow> load_settings() const override;
+  std::vector<ReadingRange> load_ranges(NodeId source) const override;
+  std::optional<ControllerRow> find_controller(NodeId id) const override;
+  std::optional<Command> find_command(NodeId destination, MessageId id) const override;
+  std::vector<Command> list_valve_commands(NodeId destination,
+                                           std::size_t max_count) const override;
+  std::vector<Command> list_unreported_commands(NodeId destination) const override;
+  std::optional<InboxMessage> read_inbox(InboxCursor cursor) const override;
+  InboxCursor get_last_inbox_cursor() const override { return last_cursor_; }
+
+  /// Deletes the oldest messages up to and including `last`, but at most `max_count`, which bounds
+  /// the time that the node waits. Returns the number deleted. Later messages reuse the space.
+  [[nodiscard]] Result<std::size_t> prune_inbox(InboxCursor last, std::uint32_t max_count);
+  /// Returns the number that delete_commands() has deleted.
+  std::size_t prune_commands(const CommandPage& page);
+
+  /// Call it once, before the first message: another database may have used the next cursors. If
+  /// the disk refuses the new range, it is part of the next successful commit.
+  void start_cursor_range();
+  /// Whether this boot has committed its range, and a controller's row.
+  bool has_cursor_range() const { return !pending_range_; }
+  bool has_written_controllers() const { return !written_controller_ids_.empty(); }
+  /// Counts the rows only at first, and after a failure.
+  CommandMark query_command_mark();
+  bool contains_command_mark(const CommandMark& mark) const {
+    return station::contains_command_mark(database_, mark);
+  }
+  /// True at first, and if query_command_mark() may have changed since the last call.
+  [[nodiscard]] bool take_command_change() { return std::exchange(has_command_change_, false); }
+  client::CursorRanges list_cursor_ranges() const;
+
+  std::map<NodeId, std::size_t> count_pending_messages() const {
+    return station::count_pending_messages(database_);
+  }
+  DiskLossLog& get_disk_loss_log() { return disk_loss_log_; }
+
+  /// The reason for the latest failure of commit_batch().
+  const std::string& get_commit_error() const { return commit_error_; }
+
+  /// The failed batches with a new command or cancel that a power loss could have completed.
+  std::size_t get_uncertain_batch_count() const { return uncertain_batch_count_; }
+  /// True if load_heard_devices() has met a damaged page. The table is then no longer written.
+  bool has_lost_heard_devices() const { return has_lost_heard_devices_; }
+
+  std::optional<std::string> find_damage() const override { return database_.find_damage(); }
+
+  /// Returns the command with this Command::request_id, or nullopt if that is empty or unknown.
+  std::optional<Command> find_request(std::string_view request_id) const;
+  /// Returns the destination of the cancel with this CancelRequest::request_id, if there is one.
+  /// The id of a pruned command gives kNoNode.
+  std::optional<NodeId> find_cancel(std::string_view request_id) const;
+
+ private:
+  /// Dirties one page, without changing it.
+  void rewrite_header();
+  /// See choose_renumbering_range(). It does nothing if a known loss explains `refilling_ids`.
+  void renumber_reused_cursors(const std::set<NodeId>& refilling_ids);
+  void check_available_space();
+  void check_log_size(std::uintmax_t available_bytes);
+  void insert_messages(const std::vector<InboxMessage>& messages);
+  void upsert_command(const Command& command);
+
+  Database database_;
+  WallClock& clock_;
+  std::uintmax_t reserved_bytes_;
+  InboxCursor last_cursor_;
+  DiskLossLog disk_loss_log_{clock_.get_wall_time(), last_cursor_};
+  /// The range of this boot, until it is committed.
+  std::optional<client::CursorRange> pending_range_;
+  bool has_command_change_ = true;
+  /// Each commit keeps its counts current.
+  std::optional<CommandMark> command_mark_;
+  std::set<NodeId> written_controller_ids_;
+  std::string commit_error_;
+  bool has_failed_ = false;
+  std::size_t uncertain_batch_count_ = 0;
+  mutable bool has_lost_heard_devices_ = false;
+  mutable bool has_lost_borrowed_ids_ = false;
+  mutable bool has_lost_table_version_ = false;
+};
+
+}  // namespace fieldmesh

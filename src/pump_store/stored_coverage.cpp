@@ -1,0 +1,88 @@
+#include "pump_store/stored_coverage.h"
+
+#include "pump/controller_record.h"
+#include "pump_store/range_table.h"
+
+namespace fieldmesh {
+namespace {
+
+void append_split_interval(CoverageInterval interval, const PrunedPrefixes& prefixes,
+                           std::vector<StoredInterval>& intervals) {
+  const auto entry = prefixes.find(get_series(interval.first.stream));
+  const bool is_held =
+      interval.state == CoverageState::kComplete || interval.state == CoverageState::kStandby;
+  if (!is_held || entry == prefixes.end() || entry->second.end <= interval.first.sequence) {
+    intervals.push_back({interval});
+    return;
+  }
+  const auto [pruned_end, last_pruned_at] = entry->second;
+  StoredInterval& pruned = intervals.emplace_back(StoredInterval{interval, true});
+  if (pruned_end >= interval.end) return;
+  pruned.end = interval.first.sequence = pruned_end;
+  pruned.to = interval.from = last_pruned_at;
+  // Send times are whole seconds apart, and the rest must not claim that of a pruned message.
+  if (last_pruned_at != PumpTime{}) interval.from = to_pump_time(to_unix_time(last_pruned_at) + 1s);
+  if (interval.to != PumpTime{}) interval.from = std::min(interval.from, interval.to);
+  intervals.push_back({interval});
+}
+
+}  // namespace
+
+std::vector<StoredInterval> load_coverage(const Database& database, NodeId source) {
+  // While this query has a row, the others read the same snapshot.
+  Query record =
+      database.start_query("SELECT (SELECT state FROM controllers WHERE id = ?)", source);
+  record.fetch_row();
+  std::vector<ReadingRange> ranges = load_ranges(database, source);
+  if (const ByteView bytes = record.get_blob(0); !bytes.empty()) {
+    const ControllerRow row{source, {bytes.begin(), bytes.end()}};
+    apply_open_range(parse_controller_row(row).readings.open_range, ranges);
+  }
+  const PrunedPrefixes prefixes = load_pruned_prefixes(database, source);
+  std::vector<StoredInterval> intervals;
+  for (const CoverageInterval& interval : compute_coverage(ranges))
+    append_split_interval(interval, prefixes, intervals);
+  return intervals;
+}
+
+std::vector<NodeId> list_range_sources(const Database& database, NodeId after,
+                                       std::size_t max_count) {
+  std::vector<NodeId> sources;
+  while (sources.size() < max_count) {
+    after =
+        database.query_integer<NodeId>("SELECT min(source) FROM ranges WHERE source > ?", after);
+    if (after == kNoNode) break;
+    sources.push_back(after);
+  }
+  return sources;
+}
+
+std::vector<NodeId> list_alarm_candidates(const Database& database, WallTime time) {
+  // A range has no alarm if it is not missing, and continues its own series or the end of another.
+  Query row = database.start_query(
+      "SELECT DISTINCT source FROM ranges AS range INDEXED BY ranges_by_time "
+      "WHERE detected_at_ms > ?1 AND (state = ?2 OR NOT EXISTS ("
+      "  SELECT 1 FROM ranges AS previous INDEXED BY ranges_by_end"
+      "  WHERE source = range.source AND end_sequence = range.first_sequence"
+      "  AND (stream >> ?3 = range.stream >> ?3 OR NOT EXISTS ("
+      "    SELECT 1 FROM ranges WHERE source = range.source"
+      "    AND stream BETWEEN previous.stream >> ?3 << ?3 AND previous.stream | ((1 << ?3) - 1)"
+      "    AND first_sequence = range.first_sequence)))) ORDER BY +source",
+      time, RangeState::kMissing, kStreamIndexBitCount);
+  std::vector<NodeId> sources;
+  while (row.fetch_row()) sources.push_back(row.get_integer<NodeId>(0));
+  return sources;
+}
+
+std::map<NodeId, std::size_t> count_pending_messages(const Database& database) {
+  static_assert(to_underlying(RangeState::kPending) == 2, "see the index pending_ranges");
+  std::map<NodeId, std::size_t> counts;
+  for (Query row = database.start_query("SELECT source, end_sequence - first_sequence FROM ranges "
+                                        "INDEXED BY pending_ranges WHERE state = 2");
+       row.fetch_row();) {
+    counts[row.get_integer<NodeId>(0)] += row.get_integer<std::size_t>(1);
+  }
+  return counts;
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,24 @@
+// Replaces a pump's data directory as a whole, so that no file meets one of another history.
+#pragma once
+
+#include "station/database_copy.h"
+#include "station/pump_directory.h"
+
+namespace fieldmesh::station {
+
+struct RestoreResult {
+  /// Where the previous contents are now. Empty if the directory did not exist.
+  std::optional<std::filesystem::path> replaced_directory;
+  std::size_t message_count = 0;
+};
+
+/// Makes `target_path` a verified copy of `source`, which is a backup or a plain copy of a data
+/// directory. Its next start is a known restore. After a crash or an exception, `target_path` is
+/// either unchanged or complete. Throws if fieldmeshd or the station uses it, and as soon as
+/// `is_cancelled` returns true.
+RestoreResult restore_directory(const PumpDirectory& source,
+                                const std::filesystem::path& target_path,
+                                const CopyProgress& report_progress,
+                                const std::function<bool()>& is_cancelled);
+
+}  // namespace fieldmesh::station

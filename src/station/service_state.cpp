@@ -1,0 +1,98 @@
+#include "station/service_state.h"
+
+#include <spdlog/spdlog.h>
+
+#include "host/file.h"
+
+namespace fieldmesh::station {
+namespace {
+
+constexpr int kStateVersion = 3;
+
+/// Rewrites every page, because after a failed fsync a page can be in the cache and not on disk.
+constexpr const char* kSchema = R"sql(
+DROP TABLE IF EXISTS publish_position;
+CREATE TABLE publish_position (
+  boot                       INTEGER NOT NULL,
+  cursor                     INTEGER NOT NULL,
+  acknowledged_cursor        INTEGER NOT NULL,
+  connection                 INTEGER NOT NULL,
+  acknowledged_change_serial INTEGER NOT NULL
+) STRICT;
+)sql";
+
+Database open_state_database(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) {
+    const Result<> created =
+        write_file_atomically(path, "", {.mode = kSecretFileMode, .overwrite = false});
+    // Another thread may have created it first.
+    if (!std::filesystem::exists(path)) unwrap_result(created);
+  }
+  Database database(path, Database::Access::kReadWrite);
+  // With a rollback journal, FULL can lose the last transaction on power loss.
+  database.execute_script("PRAGMA synchronous = EXTRA");
+  if (const int version = database.query_integer<int>("PRAGMA user_version");
+      version > kStateVersion) {
+    throw DatabaseError(fmt::format("{} has schema version {}, expected at most {}", path.native(),
+                                    version, kStateVersion));
+  }
+  return database;
+}
+
+}  // namespace
+
+ServiceState::ServiceState(const PumpDirectory& directory)
+    : database_(open_state_database(directory.get_service_state_path())) {}
+
+PublishPosition ServiceState::load_publish_position() const {
+  const int version = database_.query_integer<int>("PRAGMA user_version");
+  if (version == 0) return {};
+  // The last 0 is for version 2, which lacks the last column.
+  Query row =
+      database_.start_query(version == 1 ? "SELECT boot, cursor, cursor, 0, 0 FROM publish_position"
+                                         : "SELECT *, 0 FROM publish_position");
+  if (!row.fetch_row()) return {};
+  return {row.get_integer<client::BootId>(0), row.get_integer<InboxCursor>(1),
+          row.get_integer<InboxCursor>(2), row.get_integer<ConnectionId>(3),
+          row.get_integer<std::uint64_t>(4)};
+}
+
+void ServiceState::save_publish_position(const PublishPosition& position) {
+  try {
+    write_publish_position(position);
+  } catch (const DiskFullError&) {
+    // Pruning needs the position to free space. The file does not grow, and the row is in one
+    // sector.
+    database_.execute_script("PRAGMA journal_mode = MEMORY");
+    write_publish_position(position);
+  }
+}
+
+void ServiceState::write_publish_position(const PublishPosition& position) {
+  database_.run_transaction([&] {
+    database_.execute_script(fmt::format("{} PRAGMA user_version = {}", kSchema, kStateVersion));
+    database_.execute_statement("INSERT INTO publish_position VALUES (?, ?, ?, ?, ?)",
+                                position.boot, position.cursor, position.acknowledged_cursor,
+                                position.connection, position.acknowledged_change_serial);
+  });
+}
+
+PublishPosition read_publish_position(const PumpDirectory& directory) {
+  try {
+    return ServiceState(directory).load_publish_position();
+  } catch (const CorruptDatabaseError&) {
+    return {};
+  }
+}
+
+void replace_publish_position(const PumpDirectory& directory, const PublishPosition& position) {
+  try {
+    ServiceState(directory).save_publish_position(position);
+  } catch (const CorruptDatabaseError& error) {
+    spdlog::warn("{}; replacing it", error.what());
+    std::filesystem::resize_file(directory.get_service_state_path(), 0);
+    ServiceState(directory).save_publish_position(position);
+  }
+}
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "station/alarm_snapshot.h"
+#include "station/clock_monitor.h"
+#include "station/codec_set.h"
+#include "station/command_dispatcher.h"
+
+namespace fieldmesh::station {
+
+/// A value that one thread sets and others read.
+template <typename T>
+class Synchronized {
+ public:
+  T get_value() const {
+    const std::scoped_lock lock(mutex_);
+    return value_;
+  }
+  void set_value(T value) {
+    const std::scoped_lock lock(mutex_);
+    value_ = std::move(value);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  T value_{};
+};
+
+struct BridgeStatus {
+  /// As numbered during `boot`.
+  InboxCursor published_cursor{};
+  client::BootId boot{};
+  /// Empty while the bridge is connected.
+  std::optional<std::string> error = "not connected yet";
+};
+
+/// Each message is empty unless its alarm is active.
+struct ProgramAlarms {
+  std::optional<std::string> incomplete_run;
+  std::optional<std::string> failure;
+};
+
+/// The default is that of a station without scheduled backups.
+struct BackupStatus {
+  std::optional<WallTime> last_time;
+  /// The next backup is overdue after this time.
+  WallTime deadline = WallTime::max();
+  /// Why the last attempt has failed.
+  std::optional<std::string> error;
+  bool is_on_same_disk = false;
+};
+
+/// The messages of the active alarms, by code.
+using AlarmMessages = std::map<std::string, std::string>;
+
+/// What the threads of a running station share.
+struct StationContext {
+  StationContext(PumpDirectory pump_directory, std::filesystem::path site_list_path)
+      : directory(std::move(pump_directory)), sites(std::move(site_list_path), directory) {}
+
+  const PumpDirectory directory;
+  SiteListCache sites;
+  CodecCache codecs{directory.get_codec_path()};
+  CommandExecutor commands{directory, sites};
+  CommandDispatcher http_commands{commands};
+  ClockMonitor clock;
+  /// Empty without a broker.
+  Synchronized<std::optional<BridgeStatus>> bridge_status;
+  Synchronized<std::optional<std::string>> retention_error;
+  Synchronized<ProgramAlarms> program_alarms;
+  Synchronized<BackupStatus> backup_status;
+  Synchronized<std::optional<std::string>> alarm_command_error;
+  Synchronized<AlarmMessages> last_alarms;
+  /// Empty until the AlarmMonitor has evaluated them.
+  Synchronized<std::optional<AlarmSnapshot>> alarms;
+};
+
+}  // namespace fieldmesh::station

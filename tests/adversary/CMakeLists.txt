@@ -1,1 +1,0 @@
-fieldmesh_add_test(adversary LINK fieldmesh::sim)

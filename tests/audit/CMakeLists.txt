@@ -1,1 +1,0 @@
-fieldmesh_add_test(audit LINK fieldmesh::audit)

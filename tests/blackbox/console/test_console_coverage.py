@@ -1,0 +1,39 @@
+"""The console's coverage and its notice of a lost disk."""
+
+import shutil
+
+from console import test_console
+from support.local_mesh import PUMP, RELAY, wait_until
+from console.test_console import MARKUP, get_row_selector, open_console
+
+browser = test_console.browser
+
+
+def test_lost_disk_is_detailed_by_site(browser, station, local_mesh):
+    station.update_site(RELAY, site=MARKUP)
+    station.deliver_readings(b"1", b"2", b"3")
+    local_mesh.stop_node(PUMP)
+    shutil.rmtree(station.directory)
+    local_mesh.start_nodes(PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    wait_until(lambda: len(pump.read_inbox()) == 3)
+    open_console(browser, station)
+
+    browser.click_element('#alarms [data-key="disk_lost"] button')
+    row = f'#recovery-sites [data-key="{RELAY}"]'
+    browser.wait_for_text(row, MARKUP)
+    browser.wait_for_text("#recovery-summary", "started with an empty database")
+    recovered, awaited, lost = browser.get_texts(f"{row} td")
+    assert (recovered.split()[:3], awaited, lost) == (["3", "messages", "from"], "none", "none")
+    assert browser.get_texts("#alarms button") == ["Details"]
+    browser.enter_text("#recovery-search", "no such site")
+    assert browser.get_texts("#recovery-sites tr, #recovery-count") == ["0 sites."]
+
+
+def test_coverage_belongs_to_the_selected_controller(browser, station):
+    station.deliver_readings(b"1", b"2", b"3")
+    open_console(browser, station)
+    browser.click_element(get_row_selector(RELAY))
+    browser.wait_for_text("#coverage", "Complete 3 messages from")
+    browser.click_element(get_row_selector(RELAY + 1))
+    wait_until(lambda: browser.get_texts("#coverage li") == ["Unverified"])

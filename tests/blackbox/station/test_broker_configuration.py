@@ -1,0 +1,152 @@
+"""The MQTT bridge with the shipped Mosquitto configuration."""
+
+import getpass
+import json
+import queue
+import re
+import signal
+import socket
+import time
+
+import pytest
+from conftest import REPOSITORY_ROOT
+from support.known_issues import KnownIssueError, mark_known_issue
+from support.local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
+from paho.mqtt.client import Client
+
+CONFIG_DIRECTORY = REPOSITORY_ROOT / "packaging/config"
+PASSWORD = "test password"
+
+
+class ShippedBroker:
+    """Only the port and the paths differ from the shipped files."""
+
+    def __init__(self, station, directory):
+        self.station = station
+        self.directory = directory
+        self.port = find_free_port()
+        settings = (CONFIG_DIRECTORY / "mosquitto.conf").read_text()
+        (directory / "mosquitto.conf").write_text(
+            f"user {getpass.getuser()}\npersistence_location {directory}/\n"
+            + settings.replace("1883", str(self.port)).replace("/etc/mosquitto", str(directory))
+        )
+        (directory / "fieldmesh.acl").write_text((CONFIG_DIRECTORY / "mosquitto.acl").read_text())
+        (directory / "password").write_text(PASSWORD)
+        path = directory / "fieldmesh.passwords"
+        path.write_text("".join(f"{name}:{PASSWORD}\n" for name in (PUMP, "scheduler", "log")))
+        assert station.mesh.start_process("mosquitto_passwd", "-U", path).wait() == 0
+        self.start_server()
+
+    def start_server(self):
+        def is_listening():
+            with socket.socket() as connection:
+                return connection.connect_ex(("127.0.0.1", self.port)) == 0
+
+        path = self.directory / "mosquitto.conf"
+        self.process = self.station.mesh.start_process("/usr/sbin/mosquitto", "-c", path)
+        wait_until(is_listening)
+
+    def start_bridge(self, *options, host="127.0.0.1"):
+        self.station.start_server(
+            f"--mqtt-host={host}", f"--mqtt-port={self.port}", f"--mqtt-username={PUMP}",
+            f"--mqtt-password-file={self.directory}/password", *options,
+        )
+
+    def wait_for_bridge(self, published_cursor=0):
+        expected = {"connected": True, "published_cursor": published_cursor}
+        wait_until(lambda: self.station.get_json("status")["mqtt"] == expected)
+
+    def connect_client(self, user_name):
+        """Returns a client with a persistent subscription to every topic, and its messages."""
+        messages, subscriptions = queue.Queue(), queue.Queue()
+        client = Client(user_name, clean_session=False)
+        client.username_pw_set(user_name, PASSWORD)
+        client.on_message = lambda _client, _data, message: messages.put(message)
+        client.on_subscribe = lambda *arguments: subscriptions.put(arguments)
+        client.connect("127.0.0.1", self.port)
+        client.subscribe("#", qos=1)
+        client.loop_start()
+        self.station.mesh.resources.callback(disconnect_client, client)
+        subscriptions.get(timeout=TIMEOUT_S)
+        return client, messages
+
+
+def disconnect_client(client):
+    client.disconnect()
+    client.loop_stop()
+
+
+@pytest.fixture
+def broker(station, tmp_path):
+    return ShippedBroker(station, tmp_path)
+
+
+def test_offline_subscriber_gets_every_reading_despite_a_broker_crash(station, broker):
+    reading_count = 2504
+    station.insert_old_readings(reading_count)
+    disconnect_client(broker.connect_client("log")[0])
+    broker.process.send_signal(signal.SIGUSR1)  # Saves the subscription.
+    wait_until((broker.directory / "mosquitto.db").exists)
+    broker.start_bridge()
+    broker.wait_for_bridge(reading_count)
+    broker.process.kill()
+    wait_until(lambda: "mqtt_down" in station.get_alarms())
+    broker.start_server()
+    broker.wait_for_bridge(reading_count)
+
+    _, messages = broker.connect_client("log")
+    missing_cursors = set(range(1, reading_count + 1))
+    while missing_cursors:
+        message = messages.get(timeout=TIMEOUT_S)
+        if message.topic.endswith("/event/up"):
+            missing_cursors.discard(json.loads(message.payload)["cursor"])
+
+
+def test_bridge_can_repeat_more_than_the_broker_leaves_unsaved():
+    settings = (CONFIG_DIRECTORY / "mosquitto.conf").read_text()
+    header = (REPOSITORY_ROOT / "src/station/publish_progress.h").read_text()
+    interval_s = int(re.search(r"^autosave_interval (\d+)", settings, re.MULTILINE)[1])
+    assert 0 < 2 * interval_s <= int(re.search(r"kBrokerWriteDelay\{(\d+)", header)[1])
+
+
+@mark_known_issue("each periodic save rewrites every queue, and holds up commands meanwhile")
+def test_periodic_save_does_not_rewrite_a_long_queue(station, broker):
+    reading_count = 10_000
+    station.insert_old_readings(reading_count)
+    disconnect_client(broker.connect_client("log")[0])
+    broker.start_bridge()
+    broker.wait_for_bridge(reading_count)
+    # The broker reloads its settings. Only the length of the interval differs.
+    path = broker.directory / "mosquitto.conf"
+    path.write_text(re.sub(r"(?m)^(autosave_interval) [1-9]\d*", r"\1 1", path.read_text()))
+    broker.process.send_signal(signal.SIGHUP)
+    state_path = broker.directory / "mosquitto.db"
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        if state_path.exists() and state_path.stat().st_size > 400 * reading_count:
+            raise KnownIssueError("the save has written the whole queue")
+        time.sleep(0.1)
+
+
+def test_only_the_bridge_sees_a_command(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    _, messages = broker.connect_client("log")
+    scheduler, _ = broker.connect_client("scheduler")
+    token = (station.directory / "mqtt.token").read_text().strip()
+    command = json.dumps({"token": token, "action": "close"})
+    scheduler.publish(f"application/{PUMP}/device/{RELAY}/command/valve", command, qos=1)
+    received = [messages.get(timeout=TIMEOUT_S)]
+    while not received[-1].topic.endswith("/event/response"):
+        received.append(messages.get(timeout=TIMEOUT_S))
+    assert "result" in json.loads(received[-1].payload)
+    assert not any(token.encode() in message.payload for message in received)
+
+
+def test_host_that_may_be_remote_needs_tls(station, broker):
+    host = "127.1"  # The resolver maps it to 127.0.0.1, but to the station it is a host name.
+    broker.start_bridge(host=host)
+    wait_until(lambda: "(TLS)" in station.get_alarms()["mqtt_down"])
+    station.stop_server()
+    broker.start_bridge("--mqtt-no-tls", host=host)
+    broker.wait_for_bridge()

@@ -1,0 +1,92 @@
+"""Pruning and the clock alarm after a step of the pump's wall clock."""
+
+import json
+import os
+import time
+from unittest.mock import patch
+
+import pytest
+from support.local_mesh import PUMP
+from daemon.test_wall_clock import DAY_S, FakeClock
+
+
+@pytest.mark.parametrize("has_later_reading", [False, True])
+def test_prune_keeps_readings_that_a_slow_clock_has_dated(station, has_later_reading):
+    clock = FakeClock(station)
+    clock.set_offset(-400 * DAY_S)
+    clock.start_pump()
+    station.deliver_readings(b"seconds old")
+    clock.set_offset(0)
+    if has_later_reading:
+        clock.start_pump()
+        station.deliver_readings(b"later")
+    cutoff = time.strftime("%Y-%m-%d", time.gmtime(time.time() - 90 * DAY_S))
+    for options, expected in (((), (0, 1)), (("--trust-clock",), (1, 0))):
+        output = station.run_command("prune", "--before", cutoff, "-y", "--json", *options).stdout
+        result = json.loads(output)
+        assert (result["deleted_count"], result["doubtful_count"]) == expected
+
+
+@pytest.mark.parametrize("has_later_reading", [False, True])
+def test_clock_alarm_lasts_across_a_restart_of_the_station(station, has_later_reading):
+    clock = FakeClock(station)
+    clock.start_pump()
+    station.deliver_readings(b"before")
+    clock.start_server()
+    assert "clock_wrong" not in station.get_alarms()
+    clock.set_offset(10 * DAY_S)
+    if has_later_reading:
+        station.deliver_readings(b"after")
+    station.stop_server()
+    clock.start_server()
+    assert "clock_wrong" in station.get_alarms()
+
+
+def test_reading_that_is_dated_in_the_future_is_pruned_with_a_later_one(station):
+    def prune_before(offset_s):
+        cutoff = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + offset_s))
+        result = json.loads(station.run_command("prune", "--before", cutoff, "-y", "--json").stdout)
+        return result["deleted_count"], result["doubtful_count"]
+
+    clock = FakeClock(station)
+    clock.set_offset(3650 * DAY_S)
+    clock.start_pump()
+    station.deliver_readings(b"future")
+    assert prune_before(0) == (0, 0)
+    clock.set_offset(0)
+    station.deliver_readings(b"present")
+    time.sleep(1.5)
+    assert prune_before(-DAY_S) == (0, 0)
+    assert prune_before(0) == (2, 0)
+
+
+@pytest.mark.parametrize("is_step", [False, True])
+def test_long_silence_raises_the_alarm_only_if_the_uptime_lacks_it(station, is_step):
+    station.deliver_readings(b"autumn")
+    station.mesh.stop_node(PUMP)
+    clock = FakeClock(station)
+    clock.set_offset(90 * DAY_S, uptime_offset_s=0 if is_step else 90 * DAY_S)
+    clock.start_server()
+    assert ("clock_wrong" in station.get_alarms()) == is_step
+
+
+@pytest.mark.parametrize("off_day_count, is_alarm_expected", [(0, False), (20, False), (40, True)])
+def test_reboot_after_a_long_silence_raises_the_alarm_only_after_a_long_outage(
+    station, off_day_count, is_alarm_expected
+):
+    clock = FakeClock(station)
+    clock.start_pump()
+    station.deliver_readings(b"autumn")
+    clock.set_offset(90 * DAY_S, uptime_offset_s=90 * DAY_S)
+    for _ in range(2):  # The daemon's timers run after each request.
+        station.mesh.get_status(PUMP)
+    station.mesh.stop_node(PUMP)
+    station.execute_sql("station.db", "UPDATE clock_runs SET host_boot = 1")  # An earlier boot.
+    uptime_s = int(time.clock_gettime(time.CLOCK_BOOTTIME))
+    clock.set_offset((90 + off_day_count) * DAY_S, uptime_offset_s=60 - uptime_s)
+    with patch.dict(os.environ, clock.environment):
+        station.mesh.start_nodes(PUMP)
+    clock.start_server()
+    assert ("clock_wrong" in station.get_alarms()) == is_alarm_expected
+    station.deliver_readings(b"spring")
+    assert ("clock_wrong" in station.get_alarms()) == is_alarm_expected

@@ -1,0 +1,1 @@
+fieldmesh_add_test(client LINK fieldmesh::daemon test_support)

@@ -1,0 +1,132 @@
+// A mesh under an honest duty key, and under a stolen one.
+#include <gtest/gtest.h>
+
+#include "core/epoch/duty_fixture.h"
+#include "support/mesh/node_device.h"
+
+namespace fieldmesh::test {
+namespace {
+
+/// The line 1 - 2 - 3 - 4, and device 5 in range of 2 and 3.
+class DutyKeyTest : public testing::Test {
+ protected:
+  DutyKeyTest() {
+    mesh.run_for(10s);
+    submit_order(pump, key.get_delegation());
+  }
+
+  void submit_order(NodeDevice& device, const ByteVector& order) {
+    ASSERT_TRUE(device.get_node().submit_order(order));
+    mesh.run_for(5s);
+  }
+  void set_connected(bool is_connected) {
+    for (const NodeId id : {west.id, stolen.id}) {
+      is_connected ? mesh.connect_devices(id, east.id) : mesh.disconnect_devices(id, east.id);
+    }
+  }
+  /// Expects that the line shares a key, which device 5 lacks.
+  void expect_lockout(std::uint32_t epoch) {
+    const auto commitment = pump.get_status().key_commitment;
+    ASSERT_TRUE(commitment);
+    for (NodeDevice* device : {&pump, &west, &east, &leaf}) {
+      EXPECT_EQ(device->get_status().state.epoch, Epoch{epoch});
+      EXPECT_EQ(device->get_status().key_commitment, commitment);
+    }
+    EXPECT_NE(stolen.get_status().key_commitment, commitment);
+  }
+
+  TestMesh mesh;
+  DelegatedKey key{mesh.authority, 2};
+  NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  NodeDevice& west = mesh.add_device<NodeDevice>(NodeId{2}, {pump.id});
+  NodeDevice& east = mesh.add_device<NodeDevice>(NodeId{3}, {west.id});
+  NodeDevice& leaf = mesh.add_device<NodeDevice>(NodeId{4}, {east.id});
+  NodeDevice& stolen = mesh.add_device<NodeDevice>(NodeId{5}, {west.id, east.id});
+};
+
+TEST_F(DutyKeyTest, OrdersAreRelayedBeforeTheirSignatureCheckAlsoAfterARestart) {
+  for (const std::uint32_t id : {100U, 5U}) {
+    mesh.sent_frames.clear();
+    submit_order(leaf, key.sign_ids({id}));
+    const auto frames = mesh.find_sent_frames(FrameType::kOrderBroadcast, east.id);
+    ASSERT_FALSE(frames.empty());
+    EXPECT_EQ(parse_order_chunk_message(parse_frame(frames[0])->body)->unverified_hop_count, 1);
+    east.restart_node();
+    mesh.run_for(10s);
+  }
+  expect_lockout(3);
+}
+
+TEST_F(DutyKeyTest, NodeThatMissedTheDelegationCatchesUp) {
+  NodeDevice& late = mesh.add_device<NodeDevice>(NodeId{6});
+  submit_order(leaf, key.sign_ids({5}));
+  mesh.run_for(60s);
+  for (const NodeId id : {leaf.id, stolen.id}) mesh.connect_devices(id, late.id);
+  mesh.run_for(60s);
+  expect_lockout(2);
+  EXPECT_EQ(late.get_status().key_commitment, pump.get_status().key_commitment);
+}
+
+TEST_F(DutyKeyTest, NodeWithACorruptOrderHoldsNoKeyUntilItHasFetchedIt) {
+  const ByteVector order = key.sign_ids({5});
+  submit_order(leaf, order);
+  for (const ByteVector& corrupt : {order, key.get_delegation()}) {
+    corrupt_order(east.flash, corrupt);
+    for (const NodeId id : {west.id, leaf.id, stolen.id}) mesh.disconnect_devices(id, east.id);
+    east.restart_node();
+    mesh.run_for(60s);
+    EXPECT_FALSE(east.get_status().key_commitment);
+
+    for (const NodeId id : {west.id, leaf.id, stolen.id}) mesh.connect_devices(id, east.id);
+    mesh.run_for(60s);
+    expect_lockout(2);
+  }
+}
+
+TEST_F(DutyKeyTest, TwoSetsOfAStolenKeyMergeWithoutTheRoot) {
+  submit_order(pump, key.sign_ids({5}));
+  set_connected(false);
+  submit_order(pump, key.sign_ids({100}));
+  submit_order(leaf, key.sign_ids({200}));
+  ASSERT_NE(pump.get_status().state.digest, leaf.get_status().state.digest);
+  set_connected(true);
+  mesh.run_for(60s);
+  expect_lockout(DutyState::kEpochsPerSerial);
+  EXPECT_FALSE(pump.get_revocation_log().is_revoked(NodeId{200}));
+  EXPECT_FALSE(leaf.get_revocation_log().is_revoked(NodeId{100}));
+
+  east.flash = {};
+  east.forget_observed_state();
+  east.restart_node();
+  mesh.run_for(60s);
+  expect_lockout(DutyState::kEpochsPerSerial);
+}
+
+TEST_F(DutyKeyTest, OrderThatRacesWithTheCancellationDoesNotSplitTheMesh) {
+  submit_order(pump, key.sign_ids({5}));
+  set_connected(false);
+  submit_order(pump, mesh.authority.sign_delegation({})->bytes);
+  submit_order(leaf, key.sign_ids({200}));
+  set_connected(true);
+  mesh.run_for(60s);
+  expect_lockout(DutyState::kEpochsPerSerial + 1);
+  EXPECT_FALSE(pump.get_revocation_log().is_revoked(NodeId{200}));
+  EXPECT_TRUE(leaf.get_revocation_log().is_revoked(NodeId{200}));
+}
+
+TEST_F(DutyKeyTest, TakeOverGivesTheStateItsFinalKey) {
+  mesh.authority.set_pumps({{pump.id, {pump.identity.certificate.public_key}}});
+  submit_order(leaf, mesh.authority.sign_rotation()->bytes);
+  EXPECT_TRUE(leaf.get_status().is_key_final);
+  const ByteVector order = key.sign_ids({5});
+  submit_order(leaf, order);
+  EXPECT_FALSE(leaf.get_status().is_key_final);
+
+  mesh.authority.merge_order(parse_order(order).value(), order);
+  submit_order(leaf, mesh.sign_revocation(stolen.id));
+  expect_lockout(4);
+  EXPECT_TRUE(leaf.get_status().is_key_final);
+}
+
+}  // namespace
+}  // namespace fieldmesh::test

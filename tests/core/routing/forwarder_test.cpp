@@ -1,0 +1,161 @@
+// A Forwarder without a Mesh. Each test reads the request that it hands to the radio.
+#include "core/routing/forwarder.h"
+
+#include <gtest/gtest.h>
+
+#include "support/mesh/scripted_device.h"
+
+namespace fieldmesh::test {
+namespace {
+
+struct IdleHost final : NetworkClient, Observer, SilentStatusExchange, PacketInspector {
+  bool inspect_arrival(const Packet& /*packet*/) override { return false; }
+  void inspect_departure(Packet& /*packet*/, const Neighbor& /*next_hop*/) override {}
+  bool is_segment_early(ByteView /*segment*/) const override { return false; }
+  void handle_segment(NodeId /*origin*/, ByteView /*segment*/) override {}
+  bool merge_segment(NodeId /*destination*/, ByteBuffer<kMaxSegmentBytes>& /*segment*/) override {
+    return false;
+  }
+  void handle_receipt(NodeId /*origin*/, const Receipt& /*receipt*/) override {}
+  void handle_state_change() override {}
+};
+
+class ForwarderTest : public testing::Test {
+ protected:
+  explicit ForwarderTest(NodeId id = NodeId{2}) : relay(mesh.add_device<ScriptedDevice>(id)) {}
+
+  Neighbor& add_neighbor(NodeId id) {
+    mesh.add_device<ScriptedDevice>(id, {relay.id}).request_session(relay.id);
+    mesh.run_for(1s);
+    Neighbor& neighbor = *relay.find_session(id);
+    neighbor.state = LinkState::kReady;
+    return neighbor;
+  }
+  void queue_packets(std::size_t count) {
+    constexpr NodeId kDestination{9};
+    reverse_paths.learn_path(kDestination, 0, child);
+    while (count-- > 0)
+      forwarder.send_packet(PacketKind::kDownward, kDestination,
+                            to_bytes(std::to_string(++command_count)));
+  }
+  void fail_child_link() {
+    common.live_neighbors = links.neighbors.build_filter();
+    for (int count = 0; count < 3; ++count) {
+      child.quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow,
+                                  relay.get_time(), 10ms);
+    }
+  }
+
+  TestMesh mesh;
+  ScriptedDevice& relay;
+  Neighbor& child = add_neighbor(NodeId{3});
+  Neighbor& common = add_neighbor(NodeId{4});
+  Environment& environment = relay.get_environment();
+  Links& links = relay.get_links();
+  IdleHost host;
+  RevocationLog revocations{relay.flash, mesh.crypto, relay.identity.root_key, host};
+  Handshake handshake{environment, links, host};
+  NeighborMonitor monitor{environment, links, handshake, host};
+  Confirmer confirmer{links};
+  RouteTable routes;
+  Advertiser advertiser{environment, links, revocations, routes};
+  SuspicionTable suspicions{environment, links.scheduler, routes};
+  Router router{environment, links, monitor, revocations, routes, advertiser, suspicions};
+  std::array<ReversePaths::Entry, ReversePaths::kSetCount> path_entries{};
+  ReversePaths reverse_paths{links.neighbors, path_entries};
+  PathSearch path_search{environment, links, revocations};
+  NextHops next_hops{environment, links, routes, reverse_paths};
+  std::array<QueuedPacket, 32> packets{};
+  Forwarder forwarder{environment, links,     confirmer, revocations, router, reverse_paths,
+                      path_search, next_hops, host,      host,        packets};
+  int command_count = 0;
+};
+
+TEST_F(ForwarderTest, DetoursAroundAFailingLink) {
+  fail_child_link();
+  queue_packets(1);
+  forwarder.transmit_next(relay.get_time());
+  ASSERT_FALSE(links.transmitter.is_idle());
+  EXPECT_EQ(relay.get_last_request().destination, common.id);
+  EXPECT_EQ(relay.get_last_request().flow, kDetourFlow);
+}
+
+TEST_F(ForwarderTest, DetourReturnsAPacketWhoseTargetKeepsFailing) {
+  const Packet packet{.kind = PacketKind::kDownward,
+                      .detour_target = get_short_id(child.id),
+                      .detour_source = get_short_id(common.id)};
+  EXPECT_EQ(next_hops.choose_next_hop(packet, relay.get_time(), true).neighbor, &child);
+  fail_child_link();
+  EXPECT_EQ(next_hops.choose_next_hop(packet, relay.get_time(), true).neighbor, &common);
+  // The link is tried again after its backoff.
+  EXPECT_EQ(next_hops.choose_next_hop(packet, relay.get_time() + 1s, true).neighbor, &child);
+}
+
+TEST_F(ForwarderTest, BacklogWaitsForAFailingLink) {
+  fail_child_link();
+  queue_packets(6);
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_TRUE(links.transmitter.is_idle());
+  EXPECT_EQ(forwarder.get_transmit_deadline(), child.quality.get_retry_time());
+}
+
+TEST_F(ForwarderTest, RetryOnAFailingLinkWaitsBehindPacketsForOtherLinks) {
+  queue_packets(1);
+  mesh.run_for(1ms);
+  forwarder.send_packet(PacketKind::kDownward, common.id, to_bytes("close"));
+  child.quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow,
+                              relay.get_time(), 10ms);
+  mesh.run_for(20ms);
+  forwarder.transmit_next(relay.get_time());
+  ASSERT_FALSE(links.transmitter.is_idle());
+  EXPECT_EQ(relay.get_last_request().destination, common.id);
+}
+
+TEST_F(ForwarderTest, QueuesNoCopyOfAQueuedOwnPacket) {
+  queue_packets(2);
+  command_count = 0;
+  queue_packets(2);
+  EXPECT_EQ(forwarder.get_queue().size(), 2U);
+}
+
+TEST_F(ForwarderTest, RelaysKeepOffTheDataChannelOfAPump) {
+  const auto get_channel = [&](Neighbor& neighbor) {
+    links.send_frame(neighbor, FrameType::kPacket,
+                     encode_packet({.origin = relay.id, .destination = neighbor.id}));
+    const std::uint8_t channel = relay.get_last_request().channel;
+    mesh.run_for(100ms);
+    return channel;
+  };
+  common.is_pump = true;
+  for (int count = 0; count < 200; ++count) ASSERT_NE(get_channel(child), get_channel(common));
+}
+
+struct PumpForwarderTest : ForwarderTest {
+  PumpForwarderTest() : ForwarderTest(kMeshPumpId) {}
+};
+
+TEST_F(PumpForwarderTest, ExpeditedPacketGoesAheadOfTheQueue) {
+  queue_packets(20);
+  forwarder.send_packet(PacketKind::kExpedited, common.id, to_bytes("command"));
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_EQ(relay.get_last_request().destination, common.id);
+}
+
+TEST_F(ForwarderTest, NewPacketsCanBeRefused) {
+  queue_packets(2);
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_NE(relay.get_last_request().flow, kControlFlow);
+  EXPECT_EQ(relay.get_last_request().frames.size(), 2U);
+}
+
+TEST_F(ForwarderTest, PacketThatMayWaitInACycleIgnoresBackpressure) {
+  queue_packets(2);
+  mesh.run_for(4s);
+  forwarder.transmit_next(relay.get_time());
+  ASSERT_FALSE(links.transmitter.is_idle());
+  EXPECT_EQ(relay.get_last_request().flow, kControlFlow);
+  EXPECT_EQ(relay.get_last_request().frames.size(), 1U);
+}
+
+}  // namespace
+}  // namespace fieldmesh::test

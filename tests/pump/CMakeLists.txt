@@ -1,0 +1,1 @@
+fieldmesh_add_test(pump LINK test_support)

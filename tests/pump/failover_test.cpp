@@ -1,0 +1,532 @@
+#include "support/transport/holder_testbed.h"
+
+namespace fieldmesh::test {
+namespace {
+
+using testing::IsEmpty;
+
+struct FailoverTest : testing::Test, HolderTestbed {
+  FailoverTest() {
+    enable_failover({standby_id, second_standby.identity.get_id()});
+    run_for(10s);
+  }
+
+  /// One every 30 s.
+  void send_readings(std::size_t count) {
+    while (count-- > 0) {
+      controller.send_messages(1);
+      run_for(30s);
+    }
+  }
+  void open_valve() {
+    ASSERT_TRUE(pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 10h, 60s}));
+    run_for(2s);
+    ASSERT_TRUE(controller.is_valve_open);
+  }
+  /// Returns a close of an open valve, which the standby has accepted and, being silent, could not
+  /// deliver before the controller returned to its owner.
+  MessageId strand_close() {
+    open_valve();
+    path.unreachable_ids = {kPumpId};
+    send_readings(3);
+    path.silent_ids = {standby_id};
+    const auto id = standby.transport->send_valve_command(kControllerId, kCloseCommand);
+    path.unreachable_ids = {};
+    run_for(10min);
+    EXPECT_TRUE(controller.is_valve_open);
+    return id.value();
+  }
+  /// Closes the valve at the standby, during a failover that has not ended afterwards.
+  void close_at_standby() {
+    path.unreachable_ids = {kPumpId};
+    send_readings(3);
+    const auto id = standby.transport->send_valve_command(kControllerId, kCloseCommand);
+    run_for(2s);
+    ASSERT_EQ(get_outcome(standby, id.value()), ValveOutcome::kApplied);
+  }
+  /// Returns the outcome of an open that a program's run from `start` sends now.
+  ValveOutcome run_program_open(WallTime start) {
+    const auto id = pump.transport->stage_valve_command(
+        kControllerId, {ValveAction::kOpen, 1h, 1h}, {},
+        {.token = pump.transport->make_valve_token(), .no_other_pump_since = start});
+    EXPECT_TRUE(pump.transport->commit_commands());
+    path.unreachable_ids = {};
+    run_for(2min);
+    return get_outcome(pump, id.value());
+  }
+  NodeId get_standby_id() const { return controller.transport->get_standby_id(); }
+  static ValvePosition get_position(const Pump& node) {
+    return node.transport->get_valve_state(kControllerId).position;
+  }
+  static ValveOutcome get_outcome(const Pump& node, MessageId id) {
+    return node.disk.pump_store.find_command(kControllerId, id).value().valve_outcome;
+  }
+
+  Pump& standby = *pumps[1];
+  Pump& second_standby = *pumps[2];
+  NodeId standby_id = standby.identity.get_id();
+};
+
+TEST_F(FailoverTest, StandbyTakesTheReadingsAndTheOwnerThenGetsEachOnceInOrder) {
+  send_readings(2);
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(2, 5));
+  EXPECT_EQ(controller.acknowledged.size(), 5U);
+  controller.restart_node();
+  send_readings(5);
+  path.unreachable_ids = {};
+  run_for(20s);
+  EXPECT_EQ(get_standby_id(), kNoNode);
+  send_readings(2);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 12));
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(2, 10));
+  EXPECT_THAT(standby.read_numbers(), IsEmpty());
+  EXPECT_FALSE(standby.transport->list_controllers().at(0).is_on_standby);
+  for (const Pump* node : pumps) EXPECT_THAT(list_alarms(*node), IsEmpty());
+}
+
+TEST_F(FailoverTest, ControllerConfirmsAStateToItsStandbyWithoutSeemingMoved) {
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  const SignedOrder order = environment.authority.sign_rotation().value();
+  standby.apply_order(order);
+  controller.apply_order(order);
+  SummaryPublisher& publisher = standby.transport->get_summary_exchange().get_publisher();
+  publisher.refresh_table();
+  ASSERT_FALSE(publisher.get_table().at(0).is_confirmed());
+  send_readings(1);
+  EXPECT_THAT(publisher.get_table(),
+              testing::ElementsAre(TableEntry{kControllerId, TableEntry::kConfirmedAsGuest}));
+}
+
+TEST_F(FailoverTest, AdvertisedButSilentOwnerIsLeftWithinAMinute) {
+  path.silent_ids = {kPumpId};
+  send_readings(1);
+  EXPECT_EQ(get_standby_id(), kNoNode);
+  send_readings(1);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 2));
+}
+
+TEST_F(FailoverTest, FlappingOwnerLosesNoController) {
+  for (int cycle = 0; cycle < 20; ++cycle) {
+    path.unreachable_ids = {kPumpId};
+    controller.send_messages(1);
+    run_for(40s);
+    path.unreachable_ids = {};
+    run_for(10s);
+  }
+  EXPECT_THAT(standby.transport->list_controllers(), IsEmpty());
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 20));
+}
+
+TEST_F(FailoverTest, SlowOwnerLosesNoController) {
+  for (int step = 1; step <= 60; ++step) {
+    path.settings.latency = 1s * step;
+    send_readings(1);
+    ASSERT_EQ(get_standby_id(), kNoNode) << "step " << step;
+  }
+}
+
+TEST_F(FailoverTest, OutageOfAllPumpsCausesNoFailoverAtItsEnd) {
+  path.settings.is_reachable = false;
+  send_readings(20);
+  path.settings.is_reachable = true;
+  path.unreachable_ids = {kPumpId};
+  send_readings(1);
+  path.unreachable_ids = {};
+  send_readings(4);
+  EXPECT_THAT(standby.transport->list_controllers(), IsEmpty());
+}
+
+TEST_F(FailoverTest, OutageOfAllPumpsEndsAFailover) {
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  path.settings.is_reachable = false;
+  send_readings(20);
+  path.settings.is_reachable = true;
+  send_readings(1);
+  path.unreachable_ids = {};
+  send_readings(1);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 3));
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 25));
+}
+
+TEST_F(FailoverTest, BacklogOfAnyLengthToAQueueingStandbyIsPaced) {
+  path.unreachable_ids = {kPumpId};
+  path.settings.latency = 4s;
+  controller.send_messages(8);
+  while (standby.read_numbers(MessageKind::kStandby).empty()) run_for(1s);
+  run_for(15s);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby).size(), 1U);
+  run_for(30s);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby).size(), 3U);
+  path.settings.latency = 50ms;
+  run_for(25s);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 8));
+}
+
+TEST_F(FailoverTest, HandshakeWithTheStandbyPrecedesTheTimeout) {
+  path.silent_ids = {kPumpId};
+  path.history.clear();
+  controller.send_messages(1);
+  run_for(40s);
+  EXPECT_EQ(path.count_segments(SegmentType::kHelloReply), 1U);
+  EXPECT_EQ(get_standby_id(), kNoNode);
+  EXPECT_THAT(standby.transport->list_controllers(), IsEmpty());
+  run_for(20s);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 1));
+  EXPECT_EQ(path.count_segments(SegmentType::kHello), 1U);
+}
+
+TEST_F(FailoverTest, StandbyThatRestartsAfterTheEarlyHandshakeGetsAnother) {
+  path.silent_ids = {kPumpId};
+  send_readings(1);
+  standby.restart_node();
+  send_readings(2);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 3));
+}
+
+TEST_F(FailoverTest, StandbyWithoutARecordLearnsThatItIsNotTheOwner) {
+  const auto id = standby.transport->send_valve_command(kControllerId, kCloseCommand);
+  ASSERT_TRUE(id);
+  run_for(1min);
+  EXPECT_EQ(standby.transport->get_message_state(kControllerId, *id), MessageState::kFailed);
+}
+
+TEST_F(FailoverTest, SecondStandbyReplacesASilentOne) {
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  path.silent_ids = {standby_id};
+  send_readings(4);
+  EXPECT_EQ(second_standby.read_numbers(MessageKind::kStandby), make_numbers(3, 7));
+}
+
+TEST_F(FailoverTest, StandbyClosesAnIdleControllersValveButCannotOpenIt) {
+  open_valve();
+  path.silent_ids = {kPumpId};
+  run_for(130s);
+  EXPECT_TRUE(controller.is_valve_open);
+  EXPECT_EQ(get_position(standby), ValvePosition::kOpen);
+  EXPECT_EQ(
+      standby.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 60s}).error(),
+      SendError::kStandbyOnly);
+  EXPECT_EQ(standby.send_message().error(), SendError::kStandbyOnly);
+  const MessageId id = standby.transport->send_valve_command(kControllerId, kCloseCommand).value();
+  run_for(2s);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kApplied);
+  EXPECT_EQ(standby.transport->get_valve_state(kControllerId).observed_position,
+            ValvePosition::kClosed);
+
+  path.silent_ids = {};
+  run_for(40s);
+  EXPECT_EQ(get_position(pump), ValvePosition::kClosed);
+  EXPECT_EQ(get_position(standby), ValvePosition::kUnknown);
+  EXPECT_EQ(standby.transport->send_valve_command(kControllerId, kCloseCommand).error(),
+            SendError::kInvalidDestination);
+}
+
+TEST_F(FailoverTest, ControllerIgnoresAnOpenFromAStolenStandby) {
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  const ControllerRecord record =
+      parse_controller_row(standby.disk.pump_store.find_controller(kControllerId).value());
+  const ValveRequest request{.type = ValveRequest::Type::kOpen,
+                             .command_id = {StreamId{1}},
+                             .expected_version = record.valve.version,
+                             .duration = 1h,
+                             .deadline = controller.get_time() + 1min};
+  path.history.clear();
+  deliver_datagram(
+      {standby_id, kControllerId, false,
+       seal_down_segment(environment.crypto, record.keys, {.type = SegmentType::kDownValve}, {},
+                         encode_valve_request(request))});
+  run_for(1s);
+  EXPECT_EQ(path.count_segments(SegmentType::kValveStatus), 1U);
+  EXPECT_EQ(controller.valve_open_count, 0U);
+}
+
+TEST_F(FailoverTest, OpenThatWaitedAtTheOwnerDoesNotUndoAStandbysClose) {
+  open_valve();
+  path.unreachable_ids = {kPumpId};
+  const MessageId id =
+      pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}).value();
+  run_for(2min);
+  ASSERT_TRUE(standby.transport->send_valve_command(kControllerId, kCloseCommand));
+  run_for(2s);
+  path.unreachable_ids = {};
+  run_for(2min);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_outcome(pump, id), ValveOutcome::kPrecedesOtherPump);
+}
+
+TEST_F(FailoverTest, ProgramDoesNotOpenAValveThatAStandbyHasClosedDuringItsRun) {
+  const WallTime start = environment.get_wall_time();
+  close_at_standby();
+  run_for(10s);
+  const WallTime later_start = environment.get_wall_time();
+  run_for(10s);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
+  controller.restart_node();
+  pump.restart_node();
+  run_for(1min);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
+  EXPECT_EQ(controller.valve_open_count, 0U);
+  EXPECT_EQ(run_program_open(later_start), ValveOutcome::kApplied);
+}
+
+TEST_F(FailoverTest, ProgramWaitsForTheReportOfAStandbysCloseInAnEarlierBoot) {
+  const WallTime start = environment.get_wall_time();
+  close_at_standby();
+  controller.restart_node();
+  run_for(1min);
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpValve);
+  };
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kNone);
+  path.settings.drop_filter = {};
+  run_for(2min);
+  EXPECT_EQ(pump.disk.pump_store.list_valve_commands(kControllerId, 1).at(0).valve_outcome,
+            ValveOutcome::kPrecedesOtherPump);
+  EXPECT_EQ(controller.valve_open_count, 0U);
+}
+
+TEST_F(FailoverTest, ProgramDoesNotOpenAfterALostDiskThatMayHoldAStandbysClose) {
+  send_readings(1);
+  const WallTime start = environment.get_wall_time();
+  close_at_standby();
+  replace_disk(controller);
+  run_for(1min);
+  // A program reports kPrecedesOtherPump as an operator's close, which raises no alarm.
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesBoot);
+  EXPECT_EQ(controller.valve_open_count, 0U);
+  EXPECT_EQ(run_program_open(environment.get_wall_time()), ValveOutcome::kApplied);
+}
+
+TEST_F(FailoverTest, ProgramOpensAfterARestartThatFollowsAStandbysCloseBeforeItsRun) {
+  close_at_standby();
+  run_for(1min);
+  const WallTime start = environment.get_wall_time();
+  controller.restart_node();
+  run_for(1min);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kApplied);
+}
+
+TEST_F(FailoverTest, StandbyDeliversItsCloseAfterTheControllerHasReturned) {
+  const MessageId id = strand_close();
+  EXPECT_EQ(get_position(standby), ValvePosition::kClosing);
+  EXPECT_TRUE(standby.transport->get_valve_state(kControllerId).is_overdue);
+  path.silent_ids = {};
+  run_for(1min);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kApplied);
+  EXPECT_EQ(get_position(pump), ValvePosition::kClosed);
+  EXPECT_EQ(get_standby_id(), kNoNode);
+  open_valve();
+  path.history.clear();
+  run_for(5min);
+  EXPECT_EQ(std::ranges::count(path.history, standby_id, &Datagram::destination), 0);
+  EXPECT_TRUE(controller.is_valve_open);
+  EXPECT_EQ(get_position(standby), ValvePosition::kUnknown);
+}
+
+TEST_F(FailoverTest, RestoredStandbyDeliversItsCloseToARestartedController) {
+  const MessageId id = strand_close();
+  controller.restart_node();
+  run_for(20s);
+  open_valve();
+  standby.restart_node();
+  standby.transport->handle_restore();
+  path.silent_ids = {};
+  run_for(1min);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kApplied);
+}
+
+TEST_F(FailoverTest, StandbyDeliversItsCloseAfterTheControllerHasChosenTheOtherOne) {
+  open_valve();
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  path.silent_ids = {standby_id};
+  const MessageId id = standby.transport->send_valve_command(kControllerId, kCloseCommand).value();
+  send_readings(8);
+  ASSERT_EQ(get_standby_id(), second_standby.identity.get_id());
+  path.silent_ids = {};
+  send_readings(2);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kApplied);
+}
+
+TEST_F(FailoverTest, ForgedClosesOfADeadStandbyDoNotStopTheReadings) {
+  path.unreachable_ids = {kPumpId};
+  const NodeId dead_id = second_standby.identity.get_id();
+  path.silent_ids = {dead_id};
+  send_readings(3);
+  for (int step = 0; step < 600; ++step) {
+    if (step % 30 == 0) controller.send_messages(1);
+    controller.transport->handle_segment(dead_id, Bytes<1>{to_underlying(SegmentType::kDownValve)});
+    run_for(1s);
+  }
+  EXPECT_GE(standby.read_numbers(MessageKind::kStandby).size(), 19U);
+}
+
+TEST_F(FailoverTest, ControllerRefusesTheCloseOfAPumpThatIsNoLongerItsStandby) {
+  const MessageId id = strand_close();
+  apply_order(environment.authority.sign_standbys({{kPumpId, {}}}).value());
+  path.silent_ids = {};
+  run_for(1min);
+  EXPECT_TRUE(controller.is_valve_open);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kUnknown);
+}
+
+TEST_F(FailoverTest, StandbyGivesUpACloseThatIsOlderThanAnyOpening) {
+  const MessageId id = strand_close();
+  run_for(23h);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kNone);
+  run_for(2h);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kUnknown);
+}
+
+TEST_F(FailoverTest, ValveClosesWhenItsStandbyLosesADiskThatMayHoldAClose) {
+  open_valve();
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  standby.restart_node();
+  send_readings(2);
+  ASSERT_TRUE(controller.is_valve_open);
+  replace_disk(standby);
+  send_readings(2);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(FailoverTest, ValveClosesWhenAStandbyThatItHasLeftUnnoticedLosesItsDisk) {
+  strand_close();
+  replace_disk(standby);
+  path.silent_ids = {};
+  run_for(10min);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(FailoverTest, ValveStaysOpenWhenAStandbyLosesItsDiskAfterTheReturn) {
+  open_valve();
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  path.unreachable_ids = {};
+  run_for(2min);
+  replace_disk(standby);
+  run_for(10min);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(FailoverTest, RefillOfEarlierReadingsDoesNotEndAnOpeningFromAfterTheRestore) {
+  send_readings(2);
+  const Disk backup = pump.disk;
+  deliver_readings(100);
+  path.unreachable_ids = {kPumpId};
+  controller.send_messages(300);
+  send_readings(3);
+  pump.restart_node(backup);
+  pump.transport->handle_restore();
+  ASSERT_TRUE(pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 10h, 5min}));
+  path.unreachable_ids = {};
+  run_for(5min);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 405));
+  EXPECT_EQ(controller.valve_open_count, 1U);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(FailoverTest, StandbyDoesNotShowClosedAfterTheOwnerHasOpenedTheValve) {
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  path.unreachable_ids = {};
+  path.silent_ids = {standby_id};
+  const WallTime left_at = environment.get_wall_time();
+  run_for(20s);
+  open_valve();
+  const ValveState state = standby.transport->get_valve_state(kControllerId);
+  EXPECT_EQ(state.position, ValvePosition::kUnknown);
+  EXPECT_EQ(state.observed_position, ValvePosition::kClosed);
+  EXPECT_LE(state.observed_at.value(), left_at);
+}
+
+TEST_F(FailoverTest, StandbyThatBecomesTheOwnerStoresItsReadingsInOrder) {
+  send_readings(1);
+  path.unreachable_ids = {kPumpId};
+  send_readings(4);
+  move_controller(standby);
+  send_readings(2);
+  EXPECT_EQ(standby.read_numbers(), make_numbers(1, 7));
+  check_safety(standby, controller);
+}
+
+TEST_F(FailoverTest, ReadingsThatTheLogHasEvictedStayElsewhere) {
+  send_readings(1);
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  deliver_readings(2000);
+  controller.restart_node();
+  path.unreachable_ids = {};
+  run_for(30min);
+  const std::size_t stored_count = pump.read_numbers().size();
+  EXPECT_GT(stored_count, 1000U);
+  EXPECT_EQ(stored_count + count_covered_messages(pump, CoverageState::kElsewhere), 2004U);
+  EXPECT_THAT(list_alarms(pump), IsEmpty());
+}
+
+TEST_F(FailoverTest, StandbyThatLosesItsDiskIsRefilled) {
+  path.unreachable_ids = {kPumpId};
+  send_readings(4);
+  replace_disk(standby);
+  send_readings(2);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 6));
+}
+
+TEST_F(FailoverTest, NewBootNeedsAWitnessOfItsStateBeforeItTrustsAStandby) {
+  path.unreachable_ids = {kPumpId};
+  const Replicas witnesses = std::exchange(path.witnesses, {});
+  controller.restart_node();
+  send_readings(10);
+  EXPECT_THAT(standby.transport->list_controllers(), IsEmpty());
+  path.witnesses = witnesses;
+  run_for(10s);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 10));
+}
+
+TEST_F(FailoverTest, OrderReplacesTheStandbysOfTheIdentity) {
+  const NodeId other_id = pumps[3]->identity.get_id();
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  apply_order(environment.authority.sign_standbys({{kPumpId, {other_id}}}).value());
+  send_readings(1);
+  EXPECT_EQ(get_standby_id(), other_id);
+  apply_order(environment.authority.sign_standbys({{kPumpId, {}}}).value());
+  send_readings(4);
+  EXPECT_EQ(get_standby_id(), kNoNode);
+  EXPECT_EQ(controller.transport->get_queued_count(), 4U);
+}
+
+TEST_F(FailoverTest, FullListOfRevokedPumpsKeepsThoseThatALostOrderWouldRestore) {
+  revoke_pump(standby);
+  for (std::uint32_t index = 0; index < 2 * RevokedPumpIds::capacity(); ++index) {
+    const NodeId id{100 + index};
+    apply_order(environment.authority.sign_standbys({{kPumpId, {id}}}).value());
+    apply_order(environment.authority.sign_revocation({&id, 1}).value());
+    run_for(10s);
+    const FlashMessageStore& store = controller.transport->get_store();
+    ASSERT_TRUE(store.is_pump_revoked(id)) << "index " << index;
+    ASSERT_TRUE(store.is_pump_revoked(standby_id)) << "index " << index;
+  }
+}
+
+TEST_F(FailoverTest, RevokedStandbyGetsNothingMore) {
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  revoke_pump(standby);
+  send_readings(2);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 3));
+  EXPECT_EQ(second_standby.read_numbers(MessageKind::kStandby), make_numbers(3, 5));
+}
+
+}  // namespace
+}  // namespace fieldmesh::test

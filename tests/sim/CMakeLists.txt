@@ -1,1 +1,0 @@
-fieldmesh_add_test(sim LINK fieldmesh::sim)

@@ -1,1 +1,0 @@
-fieldmesh_add_test(storage LINK fieldmesh::flash fieldmesh::crypto fieldmesh::host rapidcheck)

@@ -1,1 +1,0 @@
-fieldmesh_add_test(transport LINK fieldmesh::pump fieldmesh::daemon fieldmesh::flash fieldmesh::authority)
