@@ -19,7 +19,7 @@ A proof names two histories that give the deciding node the same input and need 
 | [Corrupt order of 0.1.0](bugs/first-release-forgets-corrupt-order.md) | Only a digest is left, and the subsets grow exponentially. A neighbour's word may be the thief's. | `DestroyedOrderAmongNewerIdsIsReportedAsLostUntilItIsSubmitted` |
 | [Image drops a close](bugs/pump-image-drops-close.md) | The close reached no other node. Closing at every start would end all irrigation at each restart. | `PumpImageThatLacksAnUndeliveredCloseShowsTheValveAsOpen` |
 | [Restore applies a cancelled close](bugs/restore-revives-failed-message.md) | The cancel reached no other node. Dropping the close would lose one that is owed. | `CloseThatWasCancelledAfterTheBackupIsAppliedAndReported` |
-| [Restore fails an owed message](bugs/restore-revives-failed-message.md) | Only the lost disk and the tables that have left the history knew of a loan. The controller may have missed it. Delivery would run a message that was reported as failed. | `OwedMessageFailsOpenlyIfTheHistoryCannotRuleOutALoan`, `FailedMessageIsNotDeliveredAfterItsLoanHasLeftTheHistory` |
+| [Restore fails an owed message](bugs/restore-revives-failed-message.md) | Only the lost disk and the tables that have left the history knew of a loan. The controller may have missed it. Delivery would run a message that was reported as failed. | `OwedMessageFailsOpenlyIfTheHistoryCannotRuleOutAnAssignment`, `FailedMessageIsNotDeliveredAfterItsAssignmentHasLeftTheHistory` |
 | [Evicted request id](bugs/old-open-id-runs-again.md) | A bounded flash has one state for two sets of ids. A Bloom filter ends by refusing all. | `OpenWhoseIdBothLogsHaveEvictedRunsAgainOnlyWithoutAVersion` |
 | [Retried cancel](bugs/cancel-retry-after-lost-pump-disk.md) | Only the lost disk had its id. Ignoring it would run a cancelled open. | `CancelRetriedAfterALostPumpDiskWithdrawsALaterOpenUnlessItNamesOne` |
 | [Retry at another pump](bugs/message-retry-at-another-pump.md) | Two clients may both count from 1. Farm-wide tags for every id lost a close. | `IdsThatAnotherPumpHasUsedDropNoMessageAndNoClose` |
@@ -30,7 +30,7 @@ A proof names two histories that give the deciding node the same input and need 
 | [Reading in flight at a move](bugs/reading-in-flight-at-a-move.md) | The former pump may never answer. Every choice but the copy loses or blocks readings. | `ReadingWhoseReceiptIsLostAtAMoveReachesBothPumpsUnderOneId` |
 | [Returning disk](bugs/wrapped-log-order.md) | A backup can return at any time, and later readings have been published. | `ReadingsOfADiskThatReturnsAfterLaterOnesAreUnordered` |
 | [Send time](bugs/clock-sample-delays-first-readings.md) | Without a shared clock, a delay equals an offset. | `ErrorBoundCoversTwoDelaysWithinTheRouteEstimate` |
-| [Uninformed pump shows `closed`](bugs/lender-without-order-shows-closed.md) | It hears the same silence. A lease would delay a borrower's opens, and a relay can defeat it. The same holds for a borrower whose controller has lost the move with its disk. | `ClosedPositionIsDatedBeforeTheBorrowersOpen` |
+| [Uninformed pump shows `closed`](bugs/lender-without-order-shows-closed.md) | It hears the same silence. A lease would delay a borrower's opens, and a relay can defeat it. The same holds for a borrower whose controller has lost the move with its disk. | `ClosedPositionIsDatedBeforeTheTemporaryPumpsOpen` |
 | [Full disk of 0.1.0 or 0.2.0](bugs/upgrade-on-a-full-disk.md) | A durable deletion needs a log, and those versions reserved nothing. | `test_upgrade_without_any_space_refuses_writes_and_loses_nothing` |
 | [Short broker stall](bugs/paused-broker-hides-wait.md) | MQTT carries no time of publication. Requiring `if_version` would break released clients. | `test_unconditional_open_that_a_close_has_overtaken_is_shown_and_ends` |
 
@@ -57,7 +57,7 @@ A proof names two histories that give the deciding node the same input and need 
 
 | Proposal | The fix | State |
 | --- | --- | --- |
-| Copies after about 60 loans | The ledger's spill, which 0.3.0 had | Fixed: `ReadingsOfLoansThatOverflowTheLedgerStayWithTheirPumps` |
+| Copies after about 60 loans | The ledger's spill, which 0.3.0 had | Fixed: `ReadingsOfAssignmentsThatOverflowTheLedgerStayWithTheirPumps` |
 | `unordered` once the log has evicted the pump's last series | A record of the last series. It is unsound for coverage, but sound for order, because boots do not overlap. | Fixed: `RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered` |
 | `unordered` after 8 boots and a wrapped log during a loan, without a lost disk | Keep the last series of each pump in that record, instead of the last 8. | Open |
 | An empty pump with a site list serves a thief that has erased its disk | Wait for a quorum of the listed controllers, and remember across a restart that none has confirmed. A new farm then needs that quorum, or one `confirm-restore`. | Open |

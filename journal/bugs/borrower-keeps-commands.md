@@ -9,7 +9,7 @@ also forgot that at a restart.
 **Fix.** The pump looks for a return until it knows the pump in the controller's identity, and applies the moves when it learns
 that. Only a request carries a close before then, so no command is `stored` without it. After a start, each controller with a queued command may have been borrowed.
 
-**Tests.** `ValveFaultTest`, and `BorrowerThatMissedTheLoanFailsItsCommandsAfterARestart`.
+**Tests.** `ValveFaultTest`, and `TemporaryPumpThatMissedTheAssignmentFailsItsCommandsAfterARestart`.
 
 **Second round.** An independent test of the core found three more wrong inferences about a controller that a pump has never heard:
 
@@ -32,10 +32,10 @@ table's history, since it undoes no move, and the pump then forgets the supposed
 ever changed the controller's pump, the authority cannot know its identity either, and the removal counts as a return until the first contact.
 
 An independent test of the core found that a missed loan was recorded only if a command was already queued, so a later one stayed queued. It is now always
-recorded (`BorrowerThatMissedTheLoanFailsACommandThatFollowsTheReturn`). Such a pump also fails a command that waits for a new identity file.
+recorded (`TemporaryPumpThatMissedTheAssignmentFailsACommandThatFollowsTheReturn`). Such a pump also fails a command that waits for a new identity file.
 
-**Tests.** `BorrowerFailsItsCommandsWhenTheLoanPassesToAnotherPump`, `EndOfASingleMoveKeepsCommandsForAControllerWhosePumpIsLent` and
-`AuditOfAFormerPumpFailsNoCommandOfTheCurrentOne`.
+**Tests.** `TemporaryPumpFailsItsCommandsWhenTheAssignmentPassesToAnotherPump`, `EndOfASingleMoveKeepsCommandsForAControllerWhosePumpIsReassigned` and
+`InventoryOfAFormerPumpFailsNoCommandOfTheCurrentOne`.
 
 **Fourth round.** A test of the third round's fix found that an authority from 0.2.0 has no record of earlier roster changes, and so took a real return for
 a redundant one. The borrower showed `opening`, and the open did not run. The authority now records each controller that it issues, and calls

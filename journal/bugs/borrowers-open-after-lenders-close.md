@@ -50,4 +50,4 @@ controller's own disk may be the lost one. That is [partly fixed](unmoved-contro
 
 **Limit.** After a change of identity file and a lost disk, neither node knows that another pump may have closed the valve.
 
-**Tests.** `PartitionedLoanTest`, `BlockedCloseTest` and `CloseUnderAnotherIdentityFileCancelsTheEarlierOpenDespiteTwoRestarts` in `tests/transport/valve_safety_test.cpp`, and `ValveFaultTest`.
+**Tests.** `PartitionedAssignmentTest`, `BlockedCloseTest` and `CloseUnderAnotherIdentityFileCancelsTheEarlierOpenDespiteTwoRestarts` in `tests/transport/valve_safety_test.cpp`, and `ValveFaultTest`.

@@ -67,7 +67,7 @@ A second review read 6372c9f and a723310. Each finding got a test that failed be
 | --- | --- | --- |
 | An insider forged a serial that made relays ignore a victim's next packets. The false reverse path outlived the revocation. | After a change of state, any serial replaces an entry. | `ForgedSerialDoesNotOutliveTheRevocation` |
 | A command that had overtaken another counted as a new flow, and evicted a relayed packet. | It evicts only packets of low value. | `EarlySegmentEvictsNoReadyPacket` |
-| Between a second stream request and its first early message, a receipt reported an unordered reading as ordered. 24,000 `RandomFaultTest` seeds missed it. | Receipts wait for the answer to the request. | `ReceiptDoesNotSettleAMessageOfAnUnansweredRequest` |
+| Between a second stream request and its first early message, a receipt reported an unordered reading as ordered. 24,000 `RandomFaultTest` seeds missed it. | Receipts wait for the answer to the request. | `ReceiptDoesNotCompleteAMessageOfAnUnansweredRequest` |
 | One corrupt byte in the first message of an inbox page lost 19 acknowledged messages of 200 bytes. | A page has two full messages, and either decodes the relative ones. That costs 24 bytes a page. | `CorruptInboxByteLosesAtMostOneMessage` |
 
 The review found no nonce reuse and no payload sent before the pump had confirmed the revocation state.

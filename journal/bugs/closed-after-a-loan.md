@@ -13,4 +13,4 @@ doubts a record that is behind while the store fails, and a start doubts each re
 
 **Cost.** After a start, a valve is `unknown` until the next contact if its controller had not confirmed the last order.
 
-**Tests.** `AuditOfAnEmptyLenderDoesNotProveAClosedValve` and `ValveIsUnknownAfterALoanThatAFullDiskHasNotRecorded`.
+**Tests.** `InventoryOfAnEmptyHomePumpDoesNotProveAClosedValve` and `ValveIsUnknownAfterAnAssignmentThatAFullDiskHasNotRecorded`.

@@ -6,4 +6,4 @@
 
 **Fix.** Only a restart or silence keeps it.
 
-**Test.** `EndOfAnOpeningIsUnknownAfterALoan`.
+**Test.** `EndOfAnOpeningIsUnknownAfterAnAssignment`.

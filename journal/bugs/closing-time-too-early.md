@@ -12,4 +12,4 @@ An overdue opening and a revoked controller had also kept the old end while in d
 
 **Cost.** After a start of the pump, a running opening is `unknown` for about 15 s, as a closed valve already was.
 
-**Tests.** `EndOfAnOpeningIsUnknownAfterALoanThatAFullDiskHasNotRecorded`. `ValveFaultTest` now checks `closes_us` also beside `unknown`, at each pump that has the last order.
+**Tests.** `EndOfAnOpeningIsUnknownAfterAnAssignmentThatAFullDiskHasNotRecorded`. `ValveFaultTest` now checks `closes_us` also beside `unknown`, at each pump that has the last order.

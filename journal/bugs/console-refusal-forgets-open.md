@@ -10,4 +10,4 @@ got a 503 while the second was on a slow link. A close was confirmed, and the se
 is no longer retried, as [before](console-block-never-opens-again.md), but a close reserves its id while another attempt may arrive.
 
 **Test.** `tests/blackbox/console/test_console_commands.py`: `test_refused_click_does_not_settle_a_second_click_in_flight` and
-`test_refused_member_does_not_settle_an_earlier_attempt_in_flight`.
+`test_refused_member_does_not_complete_an_earlier_attempt_in_flight`.

@@ -28,7 +28,7 @@ did report the reading in flight. But in plain operation it evicted a valve comm
 for each destroyed page whose readings are all acknowledged. That risks a repeated open to report one reading that nobody has acknowledged, so it was undone.
 
 **Test.** `test_readings_of_a_destroyed_newest_page_are_counted`, `test_commands_of_a_destroyed_newest_page_are_reported`,
-`DestroyedNewestPageCountsOnlyTheReadingsThatNoPumpHas`, `HighWaterMarkRaisesNoGapForAFlashFromBeforeALoan`,
+`DestroyedNewestPageCountsOnlyTheReadingsThatNoPumpHas`, `HighWaterMarkRaisesNoGapForAFlashFromBeforeAnAssignment`,
 `DestroyedNewestPageWithoutAHighWaterMarkLeavesAnUncountedGap`.
 
 **Resolved** by [range reconciliation](../range-reconciliation.md). The pump's handshake states the position that it has had acknowledged, and the controller uses up the cursors of the messages that it lacks before that. Readings of a destroyed page that no mark counts fall in the `unverified` interval of the restart.

@@ -12,4 +12,4 @@ The controller now takes a move for unfinished while the previous pump's stream 
 **Limit.** With more than 8 pumps, such a message still fails, and says so. An earlier version may have evicted a pump that the controller now takes for a new one. That pump has failed its
 messages at the move, and fails those of an older backup.
 
-**Test.** `NewBorrowerDeliversAMessageOfAnEarlierBootAfterManyLoans`, `EvictsAPumpOnlyIfEachIntervalHasAnother`, `PowerLossAtAMoveTest`.
+**Test.** `NewTemporaryPumpDeliversAMessageOfAnEarlierBootAfterManyAssignments`, `EvictsAPumpOnlyIfEachIntervalHasAnother`, `PowerLossAtAMoveTest`.

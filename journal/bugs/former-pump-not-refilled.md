@@ -26,5 +26,5 @@ tell which of them a restored backup still has, so it would copy readings to a s
 
 **Test.** `tests/pump/holder_test.cpp`: `FormerBorrowerWithAnEmptyDiskGetsItsReadingsBack`,
 `RolledBackPumpGetsTheReadingsOfAControllerThatHasLeft`, `FormerPumpThatDoesNotAnswerDelaysNoOther`;
-`FormerPumpStoresItsRefillAndTheNextLoanInOrder`,
+`FormerPumpStoresItsRefillAndTheNextAssignmentInOrder`,
 `RestoredControllerSendsNothingToAFormerPumpBeforeItsOwnAnswers`; `RandomHolderTest`.

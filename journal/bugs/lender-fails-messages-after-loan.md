@@ -16,4 +16,4 @@ from the anchor or from a mark. A disk that left with no open stream accepts any
 **Limits.** A message in the departure's own stream still fails once its mark is evicted, because it may have been delivered. The rule assumes that a pump's stream ids increase. They can decrease
 after a rollback with a wall clock that went back; a repeat then also needs a second, unnoticed rollback to the newer image, a loan and an evicted mark.
 
-**Tests.** `CutOffLenderTest` in `tests/pump/move_test.cpp`.
+**Tests.** `CutOffHomePumpTest` in `tests/pump/move_test.cpp`.

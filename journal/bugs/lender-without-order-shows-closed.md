@@ -19,7 +19,7 @@ cannot date it. It was not built.
 
 **A wrong alarm.** Seed 4201346 of `ValveFaultTest` once failed within those 130 s. The test had not counted a contact that was sent and received within one of its steps. It now does.
 
-**Tests.** `ValveOfASilentControllerIsUnknown`, `ValveIsUnknownWhileTheLendersFlashRefusesAnOrder`, the uninformed pumps of `ValveFaultTest`, and the expected failure
+**Tests.** `ValveOfASilentControllerIsUnknown`, `ValveIsUnknownWhileTheHomePumpsFlashRefusesAnOrder`, the uninformed pumps of `ValveFaultTest`, and the expected failure
 `KnownIssueValveIsClosedUntilTheSilenceIsNoticed`.
 
-**Since 0.4.0** ([compare-and-set](../valve-compare-and-set.md)). The proof stands, and `observed_us` now dates the position. Test: `ClosedPositionIsDatedBeforeTheBorrowersOpen`.
+**Since 0.4.0** ([compare-and-set](../valve-compare-and-set.md)). The proof stands, and `observed_us` now dates the position. Test: `ClosedPositionIsDatedBeforeTheTemporaryPumpsOpen`.

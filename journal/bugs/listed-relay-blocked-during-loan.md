@@ -14,5 +14,5 @@ none. An unlisted pump counts too, once it has reported the same state and ackno
 
 **Cost.** While no node counts, one audit request for each former controller in each round of solicitations.
 
-**Test.** `ListedRelayIsServedWhileTheControllerBehindItIsLent`, `ListedRelayIsServedAlthoughTheLentControllerHasLostItsDisk` and
+**Test.** `ListedRelayIsServedWhileTheControllerBehindItIsReassigned`, `ListedRelayIsServedAlthoughTheLentControllerHasLostItsDisk` and
 `OnlyAnUnlistedPumpBehindTheListedRelayCounts` in `tests/core/epoch/quarantine_test.cpp`.

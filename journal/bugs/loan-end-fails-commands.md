@@ -17,4 +17,4 @@ file while the old pump still hears the controller.
 A recorded history then showed a borrower that had missed the loan's table altogether. For the commands that
 it holds when it skips a table, any pump's summary counts. That is kept only in memory.
 
-**Test.** `tests/pump/move_test.cpp`: `EndOfAPumpsLoanFailsOnlyCommandsForTheControllersThatItReports`.
+**Test.** `tests/pump/move_test.cpp`: `EndOfAPumpsAssignmentFailsOnlyCommandsForTheControllersThatItReports`.

@@ -16,5 +16,5 @@ shows that it was not lent.
 **Other approaches.** The first design had the pump repeat the close at the return. That misses a close that
 the borrower accepted, which is the usual case while the owner is dead.
 
-**Test.** `tests/transport/valve_safety_test.cpp`: `ControllerThatMissedALoanClosesItsValve`,
+**Test.** `tests/transport/valve_safety_test.cpp`: `ControllerThatMissedAnAssignmentClosesItsValve`,
 `MovesOfOtherControllersLeaveTheValveOpen`, `PumpClosesAValveThatItsDiskCannotExplain`.

@@ -24,8 +24,8 @@ Any wait can therefore lose them in the second history, and not waiting copies t
 **Cost.** Two records in the inbox log for each change of holder, and one in the outbox for each spill.
 
 **Test.** `tests/pump/holder_test.cpp`: `SuccessorKeepsTheRefilledReadingsAtTheNextMove`,
-`FiftyLoansCopyNoReading`, `ReadingsOfLoansThatOverflowTheLedgerAreNotLost`,
-`ReadingsOfLoansThatOverflowTheLedgerStayWithTheirPumps`. `ChangeOfPumpByIdentityCopiesNoReading`
+`FiftyAssignmentsCopyNoReading`, `ReadingsOfLoansThatOverflowTheLedgerAreNotLost`,
+`ReadingsOfAssignmentsThatOverflowTheLedgerStayWithTheirPumps`. `ChangeOfPumpByIdentityCopiesNoReading`
 already passed with [the first pump recorded](commands-after-identity-change.md).
 
 **Since [range reconciliation](../range-reconciliation.md).** `ReadingsWhoseHolderIsForgottenAreCopiedUnderTheirIds` asserts the copies, which keep their ids and raise no alarm.

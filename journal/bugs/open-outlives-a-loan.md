@@ -16,7 +16,7 @@ withdraws the earlier opens once the controller's report names a lender whose lo
 even if that loan ended long ago: the pump cannot tell this from a loan that followed the open, and `cancelled` is true. With a `sites.json`, this spares
 the pump's own controllers that no recorded table has moved.
 
-**Tests.** `PumpThatMissedALoanWithdrawsItsOpens` and `OpenOfAnEndedLoanDoesNotRunInTheNextOne`.
+**Tests.** `PumpThatMissedAnAssignmentWithdrawsItsOpens` and `OpenOfAnEndedAssignmentDoesNotRunInTheNextOne`.
 
 **Twin.** An independent test of these fixes held an open in a paused station through a loan, the borrower's close and the return. The daemon now refuses an open
 that has waited a second or more across any new table, even one that did not move its controller (`test_open_that_waited_during_a_loan_is_superseded`).

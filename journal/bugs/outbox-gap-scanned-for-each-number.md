@@ -10,4 +10,4 @@
 
 **Cost.** 8 bytes of RAM.
 
-**Test.** `GapOfAnyLengthCostsOneScanAndOneSettlement`.
+**Test.** `GapOfAnyLengthCostsOneScanAndOneCompletion`.

@@ -29,4 +29,4 @@ delivery is given as `unknown`, and it is not repeated.
 
 **Tests.** `RestoredCommandTest`.
 
-**Since 0.4.0** ([compare-and-set](../valve-compare-and-set.md)). Both proofs stand. Tests: `CloseThatWasCancelledAfterTheBackupIsAppliedAndReported`, `OwedMessageFailsOpenlyIfTheHistoryCannotRuleOutALoan`. Valve commands no longer leave gaps in the message stream, so a stored message before a cancelled one is `acknowledged`.
+**Since 0.4.0** ([compare-and-set](../valve-compare-and-set.md)). Both proofs stand. Tests: `CloseThatWasCancelledAfterTheBackupIsAppliedAndReported`, `OwedMessageFailsOpenlyIfTheHistoryCannotRuleOutAnAssignment`. Valve commands no longer leave gaps in the message stream, so a stored message before a cancelled one is `acknowledged`.

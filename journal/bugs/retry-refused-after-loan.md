@@ -6,4 +6,4 @@
 
 **Fix.** Before they refuse, they ask the daemon whether it has stored that id.
 
-**Test.** `test_retry_after_the_end_of_a_loan_returns_the_stored_command` in `tests/blackbox/station/test_station_moves.py`.
+**Test.** `test_retry_after_the_end_of_an_assignment_returns_the_stored_command` in `tests/blackbox/station/test_station_moves.py`.

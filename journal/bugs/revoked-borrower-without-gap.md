@@ -21,4 +21,4 @@ a stream came from, so an earlier disk can still hide a borrower's evicted readi
 
 **Test.** `tests/pump/holder_test.cpp`: `EvictedReadingsOfARevokedBorrowerAreAGap`,
 `UpgradeCreditsNoLaterMessagesOfAnEarlierDisk`;
-`tests/blackbox/released/test_released_loans.py`: `test_revoked_borrowers_readings_are_backfilled_or_counted`.
+`tests/blackbox/released/test_released_moves.py`: `test_revoked_temporary_pumps_readings_are_backfilled_or_counted`.

@@ -20,4 +20,4 @@ then closed its valves at each gap within the next 8 tables.
 8 tables or more, or a table in which more than 63 single moves ended.
 
 **Tests.** `AssignmentHistoryTest` compares the history with every skipped interval of 300 random sequences of tables.
-`SkippedLoanOfOtherControllersLeavesTheValveAndItsCommands` is in `tests/transport/valve_safety_test.cpp`.
+`SkippedAssignmentOfOtherControllersLeavesTheValveAndItsCommands` is in `tests/transport/valve_safety_test.cpp`.

@@ -24,7 +24,7 @@ So the reading is either marked or discarded, and discarding would lose it.
 `unordered` if the pump's last one is more than 8 streams old, or at a former pump if the log has evicted it.
 
 **Test.** `tests/pump/holder_test.cpp`: `WrappedLogThatIsOlderThanTheLastReadingIsUnordered`,
-`RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered`, `ReturnAfterALoanWithoutAClockOriginIsOrdered`,
+`RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered`, `ReturnAfterAnAssignmentWithoutAClockOriginIsOrdered`,
 `RefillFromALogThatBeginsInAnOfflineBootIsOrdered`.
 
 **Since [range reconciliation](../range-reconciliation.md).** The pump alone decides the order, from the inventory; disk ids are gone. `ReadingsOfADiskThatReturnsAfterLaterOnesAreUnordered` asserts the case without a fix.

@@ -1,5 +1,5 @@
 // What an order tells a node about the assignment tables that it may have skipped. Without it, the
-// node has to assume that one of them has lent it to another pump.
+// node has to assume that one of them has temporarily assigned it to another pump.
 #pragma once
 
 #include <set>

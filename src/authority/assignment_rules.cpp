@@ -30,17 +30,18 @@ bool is_revoked(const SiteRegistry& registry, const OrderLedger& ledger, NodeId 
 }
 
 /// The authority cannot know which identity of a reassigned controller is installed. Returns
-/// whether an earlier one would make `table` send it to a revoked pump, or from a loan to another
-/// than the roster's.
+/// whether an earlier one would make `table` send it to a revoked pump, or from a temporary
+/// assignment to another than the roster's.
 bool needs_own_entry(const Site& site, const OrderLedger& ledger, const AssignmentMap& table) {
-  const auto is_lent = [&](const AssignmentMap& signed_table) {
+  const auto is_reassigned = [&](const AssignmentMap& signed_table) {
     return signed_table.contains(site.id) && signed_table.at(site.id) != site.pump_id;
   };
   const AssignmentRecord& last = ledger.get_assignments();
-  const bool ends_loan = is_lent(last.table) ||
-                         (!last.previous_tables.empty() && is_lent(last.previous_tables.back()));
+  const bool ends_assignment =
+      is_reassigned(last.table) ||
+      (!last.previous_tables.empty() && is_reassigned(last.previous_tables.back()));
   return std::ranges::any_of(site.former_pump_ids, [&](NodeId former_pump_id) {
-    return ends_loan || ledger.get_revoked_ids().contains(former_pump_id) ||
+    return ends_assignment || ledger.get_revoked_ids().contains(former_pump_id) ||
            ledger.get_revoked_ids().contains(resolve_pump(table, site.id, former_pump_id));
   });
 }

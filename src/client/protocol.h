@@ -190,14 +190,14 @@ struct RevocationEvent {
 struct RouteEvent {
   bool is_reachable = false;
 };
-struct SettledEvent {
+struct CompletedEvent {
   NodeId destination{};
   MessageId message_id;
   MessageState state{};
   NodeId receiver = destination;  // As in SendResult.
 };
 /// The node restarted or compacted its event log. The events that follow restate the revocations,
-/// the epoch and the route; the client calls await_message() for each of its unsettled messages.
+/// the epoch and the route; the client calls await_message() for each of its pending messages.
 struct GapEvent {};
 
 /// The default value precedes every event.
@@ -207,7 +207,7 @@ struct EventPosition {
 };
 
 using EventDetail =
-    std::variant<EpochEvent, RetireEvent, RevocationEvent, RouteEvent, SettledEvent, GapEvent>;
+    std::variant<EpochEvent, RetireEvent, RevocationEvent, RouteEvent, CompletedEvent, GapEvent>;
 
 struct Event {
   EventPosition position;

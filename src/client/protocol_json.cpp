@@ -65,7 +65,7 @@ Json encode_detail(const EpochEvent& event) {
 Json encode_detail(const RetireEvent& event) { return {{"epoch", event.epoch}}; }
 Json encode_detail(const RevocationEvent& event) { return {{"revoked", event.revoked}}; }
 Json encode_detail(const RouteEvent& event) { return {{"reachable", event.is_reachable}}; }
-Json encode_detail(const SettledEvent& event) {
+Json encode_detail(const CompletedEvent& event) {
   return {{"destination", event.destination},
           {"receiver", event.receiver},
           {"message_id", format_message_id(event.message_id)},
@@ -81,9 +81,9 @@ EventDetail parse_detail(const Json& json) {
   if (name == "route") return RouteEvent{json.at("reachable")};
   if (name == "gap") return GapEvent{};
   if (name != "settled") reject_value(name);
-  return SettledEvent{json.at("destination"), parse_string(json.at("message_id"), parse_message_id),
-                      parse_message_state(json.at("state")),
-                      json.value("receiver", json.at("destination"))};
+  return CompletedEvent{
+      json.at("destination"), parse_string(json.at("message_id"), parse_message_id),
+      parse_message_state(json.at("state")), json.value("receiver", json.at("destination"))};
 }
 
 }  // namespace

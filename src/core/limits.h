@@ -229,7 +229,7 @@ inline constexpr Duration kKeyTimeoutExtension = 6s;
 inline constexpr int kFreeReplacementReplyTimeouts = 12;
 inline constexpr int kMaxFreeReplacementCount = 16;
 /// Afterwards, a key that only one neighbour shows must last this long.
-inline constexpr Duration kKeySettlingTime = 2s;
+inline constexpr Duration kKeyStabilizationTime = 2s;
 /// The keys that one neighbour may bring afterwards.
 inline constexpr std::uint8_t kLateKeyQuota = 12;
 /// Failed signature checks, for all broadcasts and for each neighbour's answers.
@@ -253,14 +253,14 @@ inline constexpr Duration kLostOrderTimeout = 15s;
 /// single lossy one is also probed.
 inline constexpr Duration kBeaconInterval = 8s;
 /// The same for every other node. With its receptions, a beacon costs about 0.35 mC.
-inline constexpr Duration kSettledBeaconInterval = 32s;
+inline constexpr Duration kSteadyStateBeaconInterval = 32s;
 /// A neighbour that has been silent for this long may be behind a partition. For as long after a
 /// state change, so may any neighbour.
-inline constexpr Duration kPartitionDetectionTime = 4 * kSettledBeaconInterval;
+inline constexpr Duration kPartitionDetectionTime = 4 * kSteadyStateBeaconInterval;
 /// A route or link is in use for this long after a packet: longer than the keepalive interval.
 inline constexpr Duration kActivityTimeout = 90s;
 /// A node keeps a route to a far pump for this long after a packet, a search or a call of
-/// Network::require_route(). It spans several settled beacons.
+/// Network::require_route(). It spans several steady-state beacons.
 inline constexpr Duration kRouteDemandTimeout = 3min;
 /// On an unused route, an advert expires after one to two of these without a repetition. The route
 /// is removed after as long again without a next hop, by when every neighbour has its retraction.

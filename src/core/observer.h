@@ -25,8 +25,8 @@ class Observer {
   /// The durable inbox has new messages.
   virtual void on_inbox_changed() {}
   /// A sent message became kAcknowledged or kFailed. May be repeated after a restart.
-  virtual void on_message_settled(NodeId /*destination*/, MessageId /*id*/,
-                                  MessageState /*state*/) {}
+  virtual void on_message_completed(NodeId /*destination*/, MessageId /*id*/,
+                                    MessageState /*state*/) {}
   /// A controller's valve must open or close now. It is closed at every start.
   virtual void on_valve_changed(bool /*is_open*/) {}
   /// A controller durably stored new settings. Also reported once at start, for the stored ones.

@@ -118,7 +118,7 @@ Json CommandMethods::send_valve_command(Request& request, ValveCommand command,
   }
   if (is_close) {
     // A close counts even if it cannot be stored, because it is still sent.
-    order_.record_command(controller, CommandOrder::Kind::kClose, origin);
+    order_.record_command(controller, CommandSequencer::Kind::kClose, origin);
   } else {
     order_.check_command(controller, origin);
     if (expires_us) {
@@ -136,7 +136,7 @@ Json CommandMethods::send_valve_command(Request& request, ValveCommand command,
   const auto id = node_.stage_valve_command(controller, command, request_id, open_origin);
   if (!id) throw RequestFailure(id.error());
   if (!is_close) {
-    order_.record_command(controller, CommandOrder::Kind::kOpen, origin);
+    order_.record_command(controller, CommandSequencer::Kind::kOpen, origin);
     open_limit_.record_open(controller, command.expiry + command.duration);
   }
   if (!is_close && unstored_close_ids_.contains(controller)) {
@@ -228,9 +228,9 @@ Json CommandMethods::cancel_valve_commands(Request& request) {
   order_.check_cancel(controller, origin);
   const bool may_withdraw_later_close =
       origin.issued_at &&
-      order_.has_later_command(controller, CommandOrder::Kind::kClose, origin) &&
+      order_.has_later_command(controller, CommandSequencer::Kind::kClose, origin) &&
       may_have_queued_valve_command(controller);
-  order_.record_command(controller, CommandOrder::Kind::kCancel, origin);
+  order_.record_command(controller, CommandSequencer::Kind::kCancel, origin);
   if (const auto staged = node_.stage_valve_cancel(controller, request_id); !staged) {
     throw RequestFailure(staged.error());
   }

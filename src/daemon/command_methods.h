@@ -66,7 +66,7 @@ class CommandMethods {
   PumpNode& node_;
   SqlitePumpStore& store_;
   ExpiryConverter& wall_clock_;
-  CommandOrder order_;
+  CommandSequencer order_;
   OpenValveLimit open_limit_;
   /// The disk has refused the restore's close for these, and no stored open has replaced it.
   std::set<NodeId> unstored_close_ids_;

@@ -92,7 +92,7 @@ SteadyTime find_daemon_start_time() {
          std::clamp<std::chrono::nanoseconds>(age, {}, kMinCommandDelay);
 }
 
-void CommandOrder::check_command(NodeId controller, const CommandOrigin& origin) const {
+void CommandSequencer::check_command(NodeId controller, const CommandOrigin& origin) const {
   if (!origin.issued_at) return;
   const std::chrono::seconds wait = get_wait(origin);
   std::string event;
@@ -112,18 +112,18 @@ void CommandOrder::check_command(NodeId controller, const CommandOrigin& origin)
       fmt::format("the command waited for up to {} s, during which {}", wait.count() + 1, event));
 }
 
-void CommandOrder::record_table(AssignmentTableId table) {
+void CommandSequencer::record_table(AssignmentTableId table) {
   if (std::exchange(table_, table).value_or(table) != table)
     table_changed_at_ = std::chrono::steady_clock::now();
 }
 
-void CommandOrder::check_cancel(NodeId controller, const CommandOrigin& origin) const {
+void CommandSequencer::check_cancel(NodeId controller, const CommandOrigin& origin) const {
   const auto open = last_opens_.find(controller);
   if (open == last_opens_.end() || is_issued_after(open->second, origin))
     check_command(controller, origin);
 }
 
-void CommandOrder::record_command(NodeId controller, Kind kind, const CommandOrigin& origin) {
+void CommandSequencer::record_command(NodeId controller, Kind kind, const CommandOrigin& origin) {
   if (kind == Kind::kOpen) {
     last_opens_[controller] = origin;
   } else {
@@ -144,8 +144,8 @@ void CommandOrder::record_command(NodeId controller, Kind kind, const CommandOri
   if (entries.size() > 2) entries.pop_back();
 }
 
-bool CommandOrder::has_later_command(NodeId controller, Kind kind,
-                                     const CommandOrigin& origin) const {
+bool CommandSequencer::has_later_command(NodeId controller, Kind kind,
+                                         const CommandOrigin& origin) const {
   const auto is_later = [&origin](const CommandOrigin& entry) {
     return may_be_issued_after(entry, origin);
   };

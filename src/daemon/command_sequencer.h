@@ -36,11 +36,11 @@ void deduct_wait(const CommandOrigin& origin, ValveCommand& command);
 SteadyTime find_daemon_start_time();
 
 /// The latest valve commands of each controller since the daemon's start.
-class CommandOrder {
+class CommandSequencer {
  public:
   enum class Kind : std::uint8_t { kOpen, kClose, kCancel };
 
-  explicit CommandOrder(SteadyTime started_at) : started_at_(started_at) {}
+  explicit CommandSequencer(SteadyTime started_at) : started_at_(started_at) {}
 
   /// Throws RequestFailure if a later command may have overtaken this one.
   void check_command(NodeId controller, const CommandOrigin& origin) const;

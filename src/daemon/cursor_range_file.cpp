@@ -42,8 +42,7 @@ CursorRangeFile::CursorRangeFile(std::filesystem::path path, InboxCursor initial
       initial_cursor = {};
     }
   }
-  append_cursor_range(
-      ranges_, choose_cursor_range(ranges_, initial_cursor, get_system_time()));
+  append_cursor_range(ranges_, choose_cursor_range(ranges_, initial_cursor, get_system_time()));
   save_ranges();
 }
 

@@ -187,14 +187,14 @@ void DataDirectory::maintain_files(Instant now, Epoch epoch) {
   }
   if (std::exchange(anchor_epoch_, epoch) != epoch || now >= next_anchor_at_) {
     next_anchor_at_ = now + kAnchorLifetime;
-    renew_anchor();
+    replace_anchor();
   }
   if (!is_save_due_ || now < next_save_at_) return;
   next_save_at_ = now + kSaveRetryInterval;
   std::ignore = save_manifest();  // The first failure has been reported.
 }
 
-void DataDirectory::renew_anchor(bool is_final) {
+void DataDirectory::replace_anchor(bool is_final) {
   // After a failure the previous anchor is still valid.
   if (is_pump_ && !is_new_copy()) std::ignore = write_anchor(is_restored_, is_final);
 }

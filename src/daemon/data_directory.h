@@ -79,11 +79,12 @@ class DataDirectory {
   const BootHistory& get_boots() const { return manifest_.boots; }
   /// get_boots() includes `boot` even if saving it fails.
   [[nodiscard]] Result<> record_boot(const BootRecord& boot);
-  /// Retries a failed save of node.json. Renews the anchor each minute, and if `epoch` has changed.
+  /// Retries a failed save of node.json. Replaces the anchor each minute, and if `epoch` has
+  /// changed.
   void maintain_files(Instant now, Epoch epoch);
   /// Replaces a pump's anchor. A tool that skips unchanged files must then create the previous one
   /// again to restore an earlier copy in place.
-  void renew_anchor(bool is_final = false);
+  void replace_anchor(bool is_final = false);
   /// Makes older daemons refuse the directory. Call it once the stores have been found readable,
   /// and before the first write to the flash.
   void upgrade_manifest();

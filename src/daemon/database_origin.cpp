@@ -14,8 +14,7 @@ std::filesystem::path get_marker_path(const DataDirectory& directory) {
 }
 
 bool is_database_replaced(const DataDirectory& directory) {
-  return !directory.get_boots().empty() &&
-         is_unused_database(directory.get_database_path());
+  return !directory.get_boots().empty() && is_unused_database(directory.get_database_path());
 }
 
 }  // namespace

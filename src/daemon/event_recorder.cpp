@@ -43,10 +43,10 @@ void EventRecorder::on_route_changed(bool is_reachable) {
   spdlog::info("{} the route to the pump", is_reachable ? "gained" : "lost");
 }
 
-void EventRecorder::on_message_settled(NodeId receiver, MessageId id, MessageState state) {
+void EventRecorder::on_message_completed(NodeId receiver, MessageId id, MessageState state) {
   const NodeId destination = identity_pump_id_ == kNoNode ? receiver : identity_pump_id_;
-  changes_.settled_messages.push_back({destination, id, state, receiver});
-  record_event(changes_.settled_messages.back());
+  changes_.completed_messages.push_back({destination, id, state, receiver});
+  record_event(changes_.completed_messages.back());
 }
 
 void EventRecorder::record_event(client::EventDetail detail) {

@@ -11,7 +11,7 @@ namespace fieldmesh::daemon {
 
 /// What happened during some calls into the node.
 struct Changes {
-  std::vector<client::SettledEvent> settled_messages;
+  std::vector<client::CompletedEvent> completed_messages;
 };
 
 /// Records the node's events. An Observer must not call the node, so clients are served afterwards,
@@ -36,7 +36,7 @@ class EventRecorder final : public Observer {
   void on_route_changed(bool is_reachable) override;
   void on_image_stored(std::uint32_t /*serial*/) override { image_stored_at_ = get_timestamp(); }
   void on_inbox_changed() override { has_changes_ = true; }
-  void on_message_settled(NodeId receiver, MessageId id, MessageState state) override;
+  void on_message_completed(NodeId receiver, MessageId id, MessageState state) override;
 
  private:
   void record_event(client::EventDetail detail);

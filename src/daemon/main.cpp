@@ -52,7 +52,7 @@ Result<> run_node(const DaemonOptions& options) {
   spdlog::info("{} started, listening on {}", get_role_name(identity.certificate.role),
                options.socket_path.native());
   io_context.run();
-  directory.renew_anchor(/*is_final=*/true);
+  directory.replace_anchor(/*is_final=*/true);
   if (!flash.sync_writes()) return make_failure("{}", *flash.get_error());
   spdlog::info("stopped");
   return {};

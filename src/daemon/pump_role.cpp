@@ -26,8 +26,8 @@ constexpr std::uint32_t kPruneBatchSize = 50;
 
 class PumpRole final : public NodeRole {
  public:
-  PumpRole(const RoleContext& context, Database database, bool is_replaced,
-           FarmRecords records, SiteListWatcher site_list, SteadyTime started_at,
+  PumpRole(const RoleContext& context, Database database, bool is_replaced, FarmRecords records,
+           SiteListWatcher site_list, SteadyTime started_at,
            std::optional<std::size_t> max_open_count)
       : directory_(context.directory),
         site_list_(std::move(site_list)),

@@ -8,9 +8,8 @@ constexpr std::array<std::string_view, 3> kMarkerTexts{"", "unserved\n", "lost d
 
 }  // namespace
 
-RestoreHandler::RestoreHandler(DataDirectory& directory, SqlitePumpStore& store,
-                               PumpNode& node, CommandMethods& commands, bool is_replaced,
-                               FarmRecords records)
+RestoreHandler::RestoreHandler(DataDirectory& directory, SqlitePumpStore& store, PumpNode& node,
+                               CommandMethods& commands, bool is_replaced, FarmRecords records)
     : directory_(directory),
       store_(store),
       node_(node),

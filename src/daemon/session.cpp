@@ -29,7 +29,7 @@ RequestFailure convert_exception(const std::exception& exception) {
   return {is_store_error ? kStorageFailure : "internal_error", exception.what()};
 }
 
-/// A controller's message may be settled by another pump than the one that it was sent to.
+/// A controller's message may be completed by another pump than the one that it was sent to.
 std::pair<NodeId, MessageId> make_await_key(const Identity& identity, NodeId destination,
                                             MessageId id) {
   return {identity.is_pump() ? destination : kNoNode, id};
@@ -46,7 +46,7 @@ void Session::start_serving() {
 }
 
 void Session::handle_changes(const Changes& changes) {
-  for (const auto& [destination, message_id, state, receiver] : changes.settled_messages) {
+  for (const auto& [destination, message_id, state, receiver] : changes.completed_messages) {
     while (const auto entry = await_request_ids_.extract(
                make_await_key(host_.get_identity(), destination, message_id))) {
       write_state(entry.mapped(), destination, message_id, state);

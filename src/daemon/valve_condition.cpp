@@ -25,8 +25,7 @@ std::optional<ValveToken> parse_valve_token(const std::string& text) {
 }  // namespace
 
 std::string format_valve_token(const ValveToken& token) {
-  return fmt::format("{}@{:016x}.{}.{}",
-                     token.version ? format_valve_version(*token.version) : "",
+  return fmt::format("{}@{:016x}.{}.{}", token.version ? format_valve_version(*token.version) : "",
                      to_underlying(token.boot_stream), token.command_count,
                      token.read_at.time_since_epoch().count());
 }

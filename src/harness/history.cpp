@@ -51,11 +51,11 @@ void History::record_delivery(ScenarioTime time, NodeIndex node, const InboxMess
   }
 }
 
-void History::record_settlement(ScenarioTime time, NodeIndex node, NodeId destination, MessageId id,
+void History::record_completion(ScenarioTime time, NodeIndex node, NodeId destination, MessageId id,
                                 MessageState state) {
   if (state == MessageState::kUnknown || state == MessageState::kQueued) return;
   const MessageKey key = make_key(node, destination, id);
-  if (const auto entry = unsettled_.extract(key)) {
+  if (const auto entry = pending_.extract(key)) {
     const EventType type = state == MessageState::kFailed ? EventType::kFail : EventType::kAck;
     append_event({.time = time,
                   .type = type,
@@ -64,7 +64,7 @@ void History::record_settlement(ScenarioTime time, NodeIndex node, NodeId destin
                   .peer = destination,
                   .value = entry.mapped()});
   } else {
-    unmatched_settlements_.try_emplace(key, time, state);
+    unmatched_completions_.try_emplace(key, time, state);
   }
 }
 
@@ -106,9 +106,9 @@ void History::record_fault(ScenarioTime time, std::size_t step_index) {
       {.time = time, .type = EventType::kFault, .value = static_cast<std::uint32_t>(step_index)});
 }
 
-std::vector<std::pair<NodeId, MessageId>> History::list_unsettled(NodeIndex node) const {
+std::vector<std::pair<NodeId, MessageId>> History::list_pending(NodeIndex node) const {
   std::vector<std::pair<NodeId, MessageId>> messages;
-  for (auto entry = unsettled_.lower_bound({node, {}, {}}); entry != unsettled_.end(); ++entry) {
+  for (auto entry = pending_.lower_bound({node, {}, {}}); entry != pending_.end(); ++entry) {
     const auto& [sender, destination, id] = entry->first;
     if (sender != node) break;
     messages.emplace_back(destination, id);
@@ -135,10 +135,10 @@ HistoryEvent History::make_send_event(ScenarioTime time, const Offer& offer) con
 }
 
 void History::track_message(const MessageKey& key, MessageNumber number) {
-  unsettled_[key] = number;
-  if (const auto entry = unmatched_settlements_.extract(key)) {
+  pending_[key] = number;
+  if (const auto entry = unmatched_completions_.extract(key)) {
     const auto& [node, destination, id] = key;
-    record_settlement(entry.mapped().first, node, destination, id, entry.mapped().second);
+    record_completion(entry.mapped().first, node, destination, id, entry.mapped().second);
   }
 }
 

@@ -62,8 +62,8 @@ class History {
   void record_unconfirmed_send(ScenarioTime time, const Offer& offer);
   /// Ignores messages of MessageKind::kValve.
   void record_delivery(ScenarioTime time, NodeIndex node, const InboxMessage& message);
-  /// Takes the arguments of Observer::on_message_settled(), and ignores repetitions.
-  void record_settlement(ScenarioTime time, NodeIndex node, NodeId destination, MessageId id,
+  /// Takes the arguments of Observer::on_message_completed(), and ignores repetitions.
+  void record_completion(ScenarioTime time, NodeIndex node, NodeId destination, MessageId id,
                          MessageState state);
   /// The node accepted the order, as applied or redundant. `revoked` is SignedOrder::ids.
   void record_submit(ScenarioTime time, NodeIndex node, std::span<const NodeId> revoked);
@@ -75,8 +75,8 @@ class History {
   /// Called by ScenarioRun::take_step().
   void record_fault(ScenarioTime time, std::size_t step_index);
 
-  /// Returns the destination and id of each message that `node` accepted and has not settled.
-  std::vector<std::pair<NodeId, MessageId>> list_unsettled(NodeIndex node) const;
+  /// Returns the destination and id of each message that `node` accepted and has not completed.
+  std::vector<std::pair<NodeId, MessageId>> list_pending(NodeIndex node) const;
 
   /// Must precede the getters after any recording.
   void sort_events();
@@ -107,11 +107,11 @@ class History {
   InternTable<std::vector<NodeId>> id_lists_;
   InternTable<std::string> reasons_;
   std::vector<NodeId> open_revocation_;  // The ids of the last event, until they are interned.
-  std::map<MessageKey, MessageNumber> unsettled_;
+  std::map<MessageKey, MessageNumber> pending_;
   /// The id of an unconfirmed message is known only at its delivery, which may be recorded after
-  /// its settlement.
+  /// its completion.
   std::map<MessageNumber, NodeIndex> unconfirmed_;
-  std::map<MessageKey, std::pair<ScenarioTime, MessageState>> unmatched_settlements_;
+  std::map<MessageKey, std::pair<ScenarioTime, MessageState>> unmatched_completions_;
 };
 
 }  // namespace fieldmesh::harness

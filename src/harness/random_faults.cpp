@@ -59,9 +59,9 @@ class FaultGenerator {
     using Self = FaultGenerator;
     for (int remaining = sampler_.draw_integer(6, 24); remaining > 0; --remaining) {
       const auto add_fault = sampler_.draw_choice(
-          {&Self::add_loan, &Self::add_loan, &Self::add_controller_move, &Self::add_crash,
-           &Self::add_pump_disk_loss, &Self::add_pump_disk_loss, &Self::add_controller_disk_loss,
-           &Self::add_plain_partition});
+          {&Self::add_assignment, &Self::add_assignment, &Self::add_controller_move,
+           &Self::add_crash, &Self::add_pump_disk_loss, &Self::add_pump_disk_loss,
+           &Self::add_controller_disk_loss, &Self::add_plain_partition});
       (this->*add_fault)(draw_start_time());
     }
     if (sampler_.draw_boolean(0.4)) replace_last_pump(draw_start_time());
@@ -332,15 +332,16 @@ class FaultGenerator {
     add_event(time_s, {action, nodes, fmt::format("pump_id = {}\n", pump_id), via, pump_id});
   }
 
-  void add_loan(double time_s) {
+  void add_assignment(double time_s) {
     const int index = sampler_.draw_integer(0, field_.pump_count - 1);
     const int offset = sampler_.draw_integer(1, field_.pump_count - 1);
-    const NodeId lender_id = field_.nodes[index].id;
-    add_move(time_s, Action::kAssign, {lender_id},
+    const NodeId home_pump_id = field_.nodes[index].id;
+    add_move(time_s, Action::kAssign, {home_pump_id},
              field_.nodes[(index + offset) % field_.pump_count].id);
-    // Any move to a pump also returns the controllers that it has lent.
+    // Any move to a pump also returns the controllers that it has temporarily assigned.
     if (sampler_.draw_boolean(0.8))
-      add_move(draw_time_after(time_s, 2, 60), Action::kAssign, {draw_controller().id}, lender_id);
+      add_move(draw_time_after(time_s, 2, 60), Action::kAssign, {draw_controller().id},
+               home_pump_id);
   }
 
   void add_controller_move(double time_s) {

@@ -141,11 +141,11 @@ const Step& ScenarioRun::add_step(Step step) {
   return steps_.emplace_back(std::move(step));
 }
 
-bool ScenarioRun::is_settled(ScenarioTime now) {
+bool ScenarioRun::is_quiescent(ScenarioTime now) {
   if (get_next_step_time() != kMaxTime || workload_.get_next_time() != kMaxTime) return false;
   history_.sort_events();
   const Evidence evidence(*this, now, /*read_lag=*/{});
-  return is_traffic_settled(evidence) && are_keys_settled(evidence);
+  return is_traffic_complete(evidence) && are_keys_stable(evidence);
 }
 
 std::chrono::duration<double> ScenarioRun::get_wall_time() const {

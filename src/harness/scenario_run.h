@@ -54,9 +54,9 @@ class ScenarioRun {
   const std::deque<Step>& get_steps() const { return steps_; }
 
   /// True if the drain may end: no step or offer remains, every message between connected honest
-  /// nodes is settled, and they agree on a key and have retired the earlier ones. It reads the
+  /// nodes is completed, and they agree on a key and have retired the earlier ones. It reads the
   /// whole history, so call it about once per second from Scenario::duration on.
-  bool is_settled(ScenarioTime now);
+  bool is_quiescent(ScenarioTime now);
 
   std::chrono::duration<double> get_wall_time() const;
 

@@ -46,7 +46,7 @@ bool CommandSender::has_restored_message() const {
 }
 
 void CommandSender::fail_queued_commands() {
-  while (!queue_.empty()) settle_head(MessageState::kFailed);
+  while (!queue_.empty()) complete_head(MessageState::kFailed);
   window_.clear_in_flight();
 }
 
@@ -91,17 +91,17 @@ void CommandSender::handle_status(const StreamStatus& status, std::uint16_t coun
   }
 
   if (status.closed_end && status.closed_end->stream == context_.stream) is_stream_closed_ = true;
-  std::size_t settled_count = 0;
-  for (; !queue_.empty(); ++settled_count) {
+  std::size_t completed_count = 0;
+  for (; !queue_.empty(); ++completed_count) {
     const MessageState state = status.get_message_state(get_head());
     const bool is_closed = status.closed_end && status.closed_end->stream == get_head().stream;
     if (state == MessageState::kQueued && !is_closed) break;
     if (status.position.stream == get_head().stream) record.command_position = status.position;
     const bool is_acknowledged = state == MessageState::kAcknowledged;
-    settle_head(is_acknowledged ? MessageState::kAcknowledged : MessageState::kFailed);
+    complete_head(is_acknowledged ? MessageState::kAcknowledged : MessageState::kFailed);
   }
   if (status.position == get_head()) record.command_position = status.position;
-  if (settled_count > 0) window_.record_progress(settled_count);
+  if (completed_count > 0) window_.record_progress(completed_count);
   // The answer to a probe shows that the commands sent well before it are lost.
   const bool is_probe_answered = status.echo != 0 && status.echo == probe_timestamp_;
   const bool has_early_commands =
@@ -185,7 +185,7 @@ bool CommandSender::has_unsent_segment() const {
          next.id == MessageId{get_head().stream, get_head().sequence + in_flight_count};
 }
 
-void CommandSender::settle_head(MessageState state) {
+void CommandSender::complete_head(MessageState state) {
   const QueuedCommand& head = queue_.front();
   writes_.stage_command_state(controller_, head.id, state);
   if (state == MessageState::kFailed && !head.may_have_arrived)

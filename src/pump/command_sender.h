@@ -53,7 +53,7 @@ class CommandSender {
   /// True if `command` can be sent without a request and its answer first.
   bool is_sendable(const QueuedCommand& command) const;
   bool has_unsent_segment() const;
-  void settle_head(MessageState state);
+  void complete_head(MessageState state);
   Segment seal_request(const ControllerRecord& record) const;
   void send_segment(const Segment& segment) const;
   Segment seal_command(const SessionKeys& keys, const Command& command) const;

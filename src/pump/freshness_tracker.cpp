@@ -21,7 +21,7 @@ void FreshnessTracker::add_pump(NodeId pump_id) {
   // A roll call that is still repeated reaches this pump too.
   if (roll_call_at_ > peer.received_at - get_timeout()) {
     peer.contact.challenged_at = roll_call_at_;
-    peer.renewed_at = peer.received_at;
+    peer.challenged_at = peer.received_at;
   }
 }
 
@@ -39,8 +39,9 @@ void FreshnessTracker::handle_summary(const SignedSummary& summary) {
   if (peer.clock_id != summary.summary.clock_id) {
     peer.contact.heard_at.reset();
     peer.challenge_serial.reset();
-    peer.renewal_count = 0;
-    if (peer.version != 0) peer.renewed_at.reset();  // The new boot may have missed the challenge.
+    peer.challenge_count = 0;
+    if (peer.version != 0)
+      peer.challenged_at.reset();  // The new boot may have missed the challenge.
   }
   update_bound(peer, summary.summary);
   record_challenge(peer, summary);
@@ -123,14 +124,14 @@ void FreshnessTracker::run_timers() {
   for (auto& [id, peer] : peers_) {
     PumpContact& contact = peer.contact;
     const bool is_exact = contact.heard_at > peer.received_at - timeout;
-    if (is_exact) peer.renewal_count = 0;
+    if (is_exact) peer.challenge_count = 0;
     // After the first attempt, only a new summary shows that another may succeed.
     const bool may_answer = !contact.challenged_at || peer.received_at > contact.challenged_at ||
-                            peer.renewal_count < 2;
-    const Duration backoff = compute_backoff(timeout, std::max(peer.renewal_count, 1U) - 1, 1h);
-    if (!is_exact && may_answer && peer.renewed_at <= now - backoff) {
-      peer.renewed_at = now;
-      ++peer.renewal_count;
+                            peer.challenge_count < 2;
+    const Duration backoff = compute_backoff(timeout, std::max(peer.challenge_count, 1U) - 1, 1h);
+    if (!is_exact && may_answer && peer.challenged_at <= now - backoff) {
+      peer.challenged_at = now;
+      ++peer.challenge_count;
       // A repetition does not make an overdue pump look newly asked.
       const std::optional<Instant> first_challenged_at = contact.challenged_at;
       start_challenge(peer);

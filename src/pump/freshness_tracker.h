@@ -42,7 +42,7 @@ class FreshnessTracker {
   void challenge_pump(NodeId pump_id, Instant time);
   /// Asks every pump for a new summary, which shows all others who is missing.
   void start_roll_call();
-  /// Renews inexact bounds, and detects unreachable pumps.
+  /// Repeats the challenge of inexact bounds, and detects unreachable pumps.
   void run_timers();
 
   /// True if a challenge or an echo waits for a summary.
@@ -69,8 +69,8 @@ class FreshnessTracker {
     /// The first roll call that it has not answered.
     std::optional<Instant> expected_since;
     /// When the last attempt to get an exact bound began.
-    std::optional<Instant> renewed_at;
-    unsigned renewal_count = 0;
+    std::optional<Instant> challenged_at;
+    unsigned challenge_count = 0;
   };
 
   void start_challenge(Peer& peer);

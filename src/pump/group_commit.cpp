@@ -27,8 +27,8 @@ void GroupCommit::stage_range(const ReadingRange& range) {
   schedule_commit();
 }
 
-void GroupCommit::stage_borrowed_ids(const std::set<NodeId>& ids) {
-  batch_.borrowed_ids = ids;
+void GroupCommit::stage_assigned_ids(const std::set<NodeId>& ids) {
+  batch_.assigned_ids = ids;
   schedule_commit();
 }
 
@@ -53,7 +53,7 @@ void GroupCommit::stage_command_state(NodeId destination, MessageId id, MessageS
     if (!update) return;
     update->command.state = state;
     update->command.updated_at = wall_clock_.get_wall_time();
-    update->is_settled = true;
+    update->is_completed = true;
   });
 }
 
@@ -181,7 +181,7 @@ bool GroupCommit::commit_with_commands(const std::vector<Command>& commands,
     if (message.kind != MessageKind::kValve) held_ids.insert(message.source);
   }
   const bool has_other_writes = !commands.empty() || !cancels.empty() ||
-                                !command_updates_.empty() || batch_.borrowed_ids ||
+                                !command_updates_.empty() || batch_.assigned_ids ||
                                 controllers_.size() > held_ids.size();
   if (!held_ids.empty() && has_other_writes && commit_except(held_ids, commands, cancels))
     return true;
@@ -192,12 +192,12 @@ bool GroupCommit::commit_with_commands(const std::vector<Command>& commands,
 
 void GroupCommit::commit_controller_rows() {
   auto command_updates = std::exchange(command_updates_, {});
-  auto borrowed_ids = std::exchange(batch_.borrowed_ids, std::nullopt);
+  auto assigned_ids = std::exchange(batch_.assigned_ids, std::nullopt);
   const auto table_version = std::exchange(batch_.table_version, std::nullopt);
   auto heard_devices = std::exchange(batch_.heard_devices, {});
   std::ignore = commit_except({}, {}, {});
   command_updates_ = std::move(command_updates);
-  batch_.borrowed_ids = std::move(borrowed_ids);
+  batch_.assigned_ids = std::move(assigned_ids);
   batch_.table_version = table_version;
   batch_.heard_devices = std::move(heard_devices);
 }
@@ -248,8 +248,8 @@ void GroupCommit::notify_observer() const {
   if (!batch_.messages.empty()) context_.observer.on_inbox_changed();
   for (const auto& [key, update] : command_updates_) {
     const Command& command = update.command;
-    if (update.is_settled) {
-      context_.observer.on_message_settled(command.destination, command.id, command.state);
+    if (update.is_completed) {
+      context_.observer.on_message_completed(command.destination, command.id, command.state);
     }
     if (update.is_reported) context_.observer.on_valve_reported(command.destination, command.id);
   }

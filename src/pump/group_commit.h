@@ -31,7 +31,7 @@ class GroupCommit {
   void stage_range(const ReadingRange& range);
   /// See PumpBatch::refilling_ids.
   void stage_message_loss(NodeId source) { batch_.refilling_ids.insert(source); }
-  void stage_borrowed_ids(const std::set<NodeId>& ids);
+  void stage_assigned_ids(const std::set<NodeId>& ids);
   void stage_table_version(std::uint16_t version);
   void stage_heard_device(NodeId id, NodeId reporter);
   /// `record` is read at the commit, so it must outlive it.
@@ -70,7 +70,7 @@ class GroupCommit {
   using CommandKey = std::pair<NodeId, MessageId>;
   struct CommandUpdate {
     Command command;
-    bool is_settled = false;
+    bool is_completed = false;
     bool is_reported = false;
   };
 

@@ -14,7 +14,7 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
     ranges_[{range.source, range.first}] = range;
     if (range.get_count() == 0) ranges_.erase({range.source, range.first});
   }
-  if (batch.borrowed_ids) borrowed_ids_ = *batch.borrowed_ids;
+  if (batch.assigned_ids) assigned_ids_ = *batch.assigned_ids;
   if (batch.table_version) table_version_ = batch.table_version;
   for (const auto& [id, reporter] : batch.heard_devices) heard_devices_.set_reporter(id, reporter);
   for (const auto& [id, row] : batch.settings) settings_[id] = row;

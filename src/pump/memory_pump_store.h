@@ -20,7 +20,7 @@ class MemoryPumpStore : public PumpStore {
   bool commit_batch(const PumpBatch& batch) override;
   std::vector<ControllerRow> load_controllers() const override;
   std::vector<Command> load_queued_commands() const override;
-  std::set<NodeId> load_borrowed_ids() const override { return borrowed_ids_; }
+  std::set<NodeId> load_assigned_ids() const override { return assigned_ids_; }
   std::optional<std::uint16_t> load_table_version() const override { return table_version_; }
   HeardDeviceMap load_heard_devices() const override;
   std::map<NodeId, SettingsRow> load_settings() const override { return settings_; }
@@ -38,7 +38,7 @@ class MemoryPumpStore : public PumpStore {
   std::deque<InboxMessage> messages_;  // The message at index i has cursor i + 1.
   std::map<NodeId, ControllerRow> controllers_;
   std::map<std::pair<NodeId, MessageId>, ReadingRange> ranges_;
-  std::set<NodeId> borrowed_ids_;
+  std::set<NodeId> assigned_ids_;
   std::optional<std::uint16_t> table_version_;
   ReporterTable heard_devices_;
   std::map<NodeId, SettingsRow> settings_;

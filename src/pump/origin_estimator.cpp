@@ -11,12 +11,12 @@ void OriginEstimator::add_sample(Instant controller_time, Instant now) {
     origin_ = origin;
     sampled_at_ = now;
   }
-  if (is_settled() || (sample_count_ > 0 && now - counted_at_ < kMinClockSampleInterval)) return;
+  if (has_converged() || (sample_count_ > 0 && now - counted_at_ < kMinClockSampleInterval)) return;
   ++sample_count_;
   counted_at_ = now;
 }
 
-bool OriginEstimator::is_settled() const { return sample_count_ == kSettledClockSampleCount; }
+bool OriginEstimator::has_converged() const { return sample_count_ == kConvergedClockSampleCount; }
 
 PumpTime OriginEstimator::estimate_origin(PumpTime stored_origin, Instant now,
                                           WallTime wall_time) const {
@@ -24,8 +24,8 @@ PumpTime OriginEstimator::estimate_origin(PumpTime stored_origin, Instant now,
   const Duration origin = wall_time.time_since_epoch() - (now - origin_);
   const Duration delay = origin - to_unix_time(stored_origin);
   const bool may_be_transit = delay > Duration{} && delay < kMaxTransitTime;
-  return stored_origin != PumpTime{} && may_be_transit && !is_settled() ? stored_origin
-                                                                        : to_pump_time(origin);
+  return stored_origin != PumpTime{} && may_be_transit && !has_converged() ? stored_origin
+                                                                           : to_pump_time(origin);
 }
 
 }  // namespace fieldmesh

@@ -12,7 +12,7 @@ class OriginEstimator {
  public:
   void add_sample(Instant controller_time, Instant now);
   /// True once it is unlikely that every sample has waited in a queue.
-  bool is_settled() const;
+  bool has_converged() const;
   /// `stored_origin` is an earlier estimate, or unknown.
   PumpTime estimate_origin(PumpTime stored_origin, Instant now, WallTime wall_time) const;
 

@@ -41,7 +41,7 @@ inline constexpr Duration kMaxClockSampleAge = 1h;
 
 /// Until a controller's clock has this many samples, an origin that is up to kMaxTransitTime later
 /// than the stored one is put down to queueing, and not to a change of the wall clock.
-inline constexpr unsigned kSettledClockSampleCount = 8;
+inline constexpr unsigned kConvergedClockSampleCount = 8;
 /// Samples that arrive within this time count as one, because they may have waited in one queue.
 inline constexpr Duration kMinClockSampleInterval = 20s;
 inline constexpr Duration kMaxTransitTime = 10min;

@@ -68,9 +68,9 @@ struct PumpBatch {
   std::vector<Command> commands;
   /// Those with a request id are inserted.
   std::vector<CancelRequest> cancels;
-  /// If set, it replaces the stored ids. See LoanTracker.
-  std::optional<std::set<NodeId>> borrowed_ids;
-  /// If set, it replaces the stored version. See LoanTracker::store_table_version().
+  /// If set, it replaces the stored ids. See AssignmentTracker.
+  std::optional<std::set<NodeId>> assigned_ids;
+  /// If set, it replaces the stored version. See AssignmentTracker::store_table_version().
   std::optional<std::uint16_t> table_version;
   /// Inserted or replaced by id.
   HeardDeviceMap heard_devices;
@@ -95,7 +95,7 @@ class PumpStore {
   virtual std::vector<ControllerRow> load_controllers() const = 0;
   /// Returns the commands in state kQueued, in insertion order.
   virtual std::vector<Command> load_queued_commands() const = 0;
-  virtual std::set<NodeId> load_borrowed_ids() const = 0;
+  virtual std::set<NodeId> load_assigned_ids() const = 0;
   virtual std::optional<std::uint16_t> load_table_version() const = 0;
   virtual HeardDeviceMap load_heard_devices() const = 0;
   virtual std::map<NodeId, SettingsRow> load_settings() const { return {}; }

@@ -23,8 +23,8 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
   for (auto& [controller, session] : sessions_) {
     if (context_.revocations.is_revoked(controller)) continue;
     session.record_boot_doubt();
-    // The flash may hold a loan whose doubt the previous boot did not commit.
-    if (loans_.has_moved_since_stored_table(controller, get_assumed_pump(controller)))
+    // The flash may hold a temporary assignment whose doubt the previous boot did not commit.
+    if (assignments_.has_moved_since_stored_table(controller, get_assumed_pump(controller)))
       session.record_valve_doubt();
   }
 }
@@ -58,9 +58,9 @@ void PumpTransport::handle_state_change() {
     sessions_.at(controller).discard_messages(ids);
   commit_commands();
   summaries_.handle_state_change();
-  loans_.update_loans();
+  assignments_.update_assignments();
   if (context_.revocations.may_have_missed_move(previous_table, kNoNode, kNoNode))
-    loans_.record_possible_loan();
+    assignments_.record_possible_assignment();
   fail_outdated_messages();
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
@@ -76,7 +76,7 @@ void PumpTransport::handle_state_change() {
         context_.revocations.has_lost_orders())
       session.record_valve_doubt();
     if (is_moved || may_be_moved || has_missed_table) settings_.record_doubt(controller);
-    // A borrower may have closed the valve since.
+    // A temporary pump may have closed the valve since.
     if (has_missed_table) session.get_valve().get_sender().withdraw_opens();
     // At the start, send_due_commands() judges an unheard controller, after set_listed_pumps().
     const bool is_deferred = recent_states_.size() == 1 && has_queued_command(controller) &&
@@ -107,7 +107,7 @@ void PumpTransport::handle_restore() {
 void PumpTransport::fail_outdated_messages() {
   for (auto& [controller, session] : sessions_) {
     if (!session.get_sender().has_restored_message() ||
-        !loans_.has_moved_since_stored_table(controller, get_assumed_pump(controller)))
+        !assignments_.has_moved_since_stored_table(controller, get_assumed_pump(controller)))
       continue;
     session.get_sender().fail_restored_messages();
     commands_.schedule_session(controller);
@@ -234,7 +234,7 @@ bool PumpTransport::is_moved_away(NodeId controller) const {
   const NodeId own_id = context_.identity.get_id();
   const NodeId provisioned_pump = get_assumed_pump(controller);
   if (provisioned_pump == kNoNode &&
-      (loans_.has_returned(controller, summaries_) || is_reported_elsewhere(controller))) {
+      (assignments_.has_returned(controller, summaries_) || is_reported_elsewhere(controller))) {
     return true;
   }
   return context_.revocations.resolve_pump(
@@ -270,7 +270,7 @@ CommandPolicy PumpTransport::make_command_policy() {
               [this](NodeId /*id*/) {
                 return quarantine_.is_active() ? CommandAccess::kCloses : CommandAccess::kAll;
               },
-          .prepare_message = [this] { loans_.store_table_version(); }};
+          .prepare_message = [this] { assignments_.store_table_version(); }};
 }
 
 bool PumpTransport::has_departed(NodeId controller) const {
@@ -333,7 +333,7 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
     try_store_access([&] { is_opened = session->second.handle_segment(header, segment, state); });
     if (is_opened) {
       unanswered_.insert(origin);
-      if (get_provisioned_pump(origin) != known_pump_id) apply_loans(origin, session->second);
+      if (get_provisioned_pump(origin) != known_pump_id) apply_assignments(origin, session->second);
       inventories_.restart_timeout(origin, session->second.is_on_standby());
       settings_.handle_contact(origin, session->second.take_settings_news());
       return commands_.handle_contact(session->second);
@@ -344,13 +344,13 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
     replies_.push_segment(origin, encode_reject(make_reject(segment)), has_queued_command(origin));
 }
 
-void PumpTransport::apply_loans(NodeId controller, PumpSession& session) {
+void PumpTransport::apply_assignments(NodeId controller, PumpSession& session) {
   if (is_moved_away(controller)) {
     if (!session.is_on_standby()) session.record_valve_doubt();
     if (!session.keeps_commands_as_standby()) session.handle_departure();
-  } else if (const auto stream =
-                 loans_.find_renewal_stream(controller, get_provisioned_pump(controller))) {
-    // The lender may have closed the valve since.
+  } else if (const auto stream = assignments_.find_reassignment_stream(
+                 controller, get_provisioned_pump(controller))) {
+    // The home pump may have closed the valve since.
     session.get_valve().get_sender().withdraw_opens(*stream);
   }
 }

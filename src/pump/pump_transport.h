@@ -5,9 +5,9 @@
 #include <set>
 #include <vector>
 
+#include "pump/assignment_tracker.h"
 #include "pump/command_dispatcher.h"
 #include "pump/inventory_requester.h"
-#include "pump/assignment_tracker.h"
 #include "pump/pump_session.h"
 #include "pump/quarantine.h"
 #include "pump/summary_exchange.h"
@@ -136,7 +136,7 @@ class PumpTransport {
   bool is_reported_elsewhere(NodeId controller) const;
   /// Applies the moves that the pump can attribute to `controller` once it knows its identity's
   /// pump.
-  void apply_loans(NodeId controller, PumpSession& session);
+  void apply_assignments(NodeId controller, PumpSession& session);
   /// Fails the messages of a backup whose controller has been moved away since. The lost disk has
   /// failed them, perhaps as never transmitted.
   void fail_outdated_messages();
@@ -158,7 +158,7 @@ class PumpTransport {
   SessionResponder responder_;
   Quarantine quarantine_{
       context_, [this](bool includes_moved) { return list_controller_ids(includes_moved); }};
-  LoanTracker loans_{context_, store_, writes_};
+  AssignmentTracker assignments_{context_, store_, writes_};
   InventoryRequester inventories_{context_, [this](NodeId id) { return is_inventory_owed(id); }};
   std::map<NodeId, PumpSession> sessions_;
   SummaryExchange summaries_{

@@ -137,7 +137,8 @@ class Quarantine {
   bool has_lost_disk_ = false;
   bool distrusts_store_ = false;
   EmptyStart empty_start_ = EmptyStart::kNone;
-  /// A borrowed controller that has shown the loss of the disk. Its own pump can confirm instead.
+  /// A temporarily assigned controller that has shown the loss of the disk. Its own pump can
+  /// confirm instead.
   NodeId excluded_id_{};
   Instant started_at_{};
   Instant poll_at_{};

@@ -104,7 +104,8 @@ bool RangeClassifier::add_listed_range(const ListedRange& entry) {
 }
 
 bool RangeClassifier::add_unlisted_range(const ListedRange& entry) {
-  // An earlier release has not accounted for a loan, which the revocation of its holder can lose.
+  // An earlier release has not accounted for a temporary assignment, which the revocation of its
+  // holder can lose.
   if (entry.holder != kNoNode && entry.holder != context_.identity.get_id() &&
       !context_.revocations.is_revoked(entry.holder)) {
     for (const ReadingRange& part : table_.list_parts(kUnknownStream, entry.begin, entry.end)) {

@@ -13,7 +13,7 @@ enum class RangeState : std::uint8_t {
   kStored = 0,
   /// Committed on this disk as MessageKind::kUnordered.
   kUnordered = 1,
-  /// This pump is responsible for them, and the controller's next inventory or messages settle it.
+  /// This pump is responsible for them, and the controller's next inventory or messages resolve it.
   kPending = 2,
   /// Another pump is responsible for them.
   kElsewhere = 3,

@@ -118,9 +118,9 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
         database_.execute_statement("REPLACE INTO assignment_table (rowid, version) VALUES (1, ?)",
                                     *batch.table_version);
       }
-      if (batch.borrowed_ids && !has_lost_borrowed_ids_) {
+      if (batch.assigned_ids && !has_lost_assigned_ids_) {
         database_.execute_statement("DELETE FROM borrowed_ids");
-        for (const NodeId id : *batch.borrowed_ids)
+        for (const NodeId id : *batch.assigned_ids)
           database_.execute_statement("INSERT INTO borrowed_ids VALUES (?)", id);
       }
     });
@@ -144,7 +144,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
 
 CommandMark SqlitePumpStore::query_command_mark() {
   command_mark_ = command_mark_ ? update_newest_command(database_, *command_mark_)
-                                : station::query_command_mark(database_);
+                                : fieldmesh::query_command_mark(database_);
   return *command_mark_;
 }
 
@@ -265,9 +265,9 @@ std::map<NodeId, SettingsRow> SqlitePumpStore::load_settings() const {
   return rows;
 }
 
-std::set<NodeId> SqlitePumpStore::load_borrowed_ids() const {
+std::set<NodeId> SqlitePumpStore::load_assigned_ids() const {
   std::set<NodeId> ids;
-  has_lost_borrowed_ids_ = !try_store_access([&] {
+  has_lost_assigned_ids_ = !try_store_access([&] {
     for (Query row = database_.start_query("SELECT id FROM borrowed_ids"); row.fetch_row();)
       ids.insert(row.get_integer<NodeId>(0));
   });
@@ -288,7 +288,7 @@ std::vector<Command> SqlitePumpStore::load_queued_commands() const {
 }
 
 std::vector<ReadingRange> SqlitePumpStore::load_ranges(NodeId source) const {
-  return station::load_ranges(database_, source);
+  return fieldmesh::load_ranges(database_, source);
 }
 
 std::optional<ControllerRow> SqlitePumpStore::find_controller(NodeId id) const {

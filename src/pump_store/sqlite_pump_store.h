@@ -32,7 +32,7 @@ class SqlitePumpStore final : public PumpStore {
   bool commit_batch(const PumpBatch& batch) override;
   std::vector<ControllerRow> load_controllers() const override;
   std::vector<Command> load_queued_commands() const override;
-  std::set<NodeId> load_borrowed_ids() const override;
+  std::set<NodeId> load_assigned_ids() const override;
   std::optional<std::uint16_t> load_table_version() const override;
   HeardDeviceMap load_heard_devices() const override;
   std::map<NodeId, SettingsRow> load_settings() const override;
@@ -60,14 +60,14 @@ class SqlitePumpStore final : public PumpStore {
   /// Counts the rows only at first, and after a failure.
   CommandMark query_command_mark();
   bool contains_command_mark(const CommandMark& mark) const {
-    return station::contains_command_mark(database_, mark);
+    return fieldmesh::contains_command_mark(database_, mark);
   }
   /// True at first, and if query_command_mark() may have changed since the last call.
   [[nodiscard]] bool take_command_change() { return std::exchange(has_command_change_, false); }
   client::CursorRanges list_cursor_ranges() const;
 
   std::map<NodeId, std::size_t> count_pending_messages() const {
-    return station::count_pending_messages(database_);
+    return fieldmesh::count_pending_messages(database_);
   }
   DiskLossLog& get_disk_loss_log() { return disk_loss_log_; }
 
@@ -112,7 +112,7 @@ class SqlitePumpStore final : public PumpStore {
   bool has_failed_ = false;
   std::size_t uncertain_batch_count_ = 0;
   mutable bool has_lost_heard_devices_ = false;
-  mutable bool has_lost_borrowed_ids_ = false;
+  mutable bool has_lost_assigned_ids_ = false;
   mutable bool has_lost_table_version_ = false;
 };
 

@@ -2,9 +2,9 @@
 
 #include "crypto/host_crypto.h"
 #include "host/file.h"
+#include "host/token_file.h"
 #include "station/named_token.h"
 #include "station/service_error.h"
-#include "host/token_file.h"
 
 namespace fieldmesh::station {
 namespace {

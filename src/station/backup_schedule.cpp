@@ -6,8 +6,8 @@
 
 #include "host/time_text.h"
 #include "pump_store/inbox_query.h"
-#include "station/backup.h"
 #include "pump_store/system_wall_clock.h"
+#include "station/backup.h"
 
 namespace fieldmesh::station {
 namespace {

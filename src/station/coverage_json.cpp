@@ -3,10 +3,10 @@
 #include <sstream>
 
 #include "pump_store/range_table.h"
-#include "station/reading_alarms.h"
-#include "station/time_text.h"
 #include "pump_store/stored_coverage.h"
 #include "pump_store/system_wall_clock.h"
+#include "station/reading_alarms.h"
+#include "station/time_text.h"
 
 namespace fieldmesh::station {
 namespace {

@@ -4,10 +4,10 @@
 
 #include "client/farm_status.h"
 #include "host/time_text.h"
+#include "pump_store/system_wall_clock.h"
 #include "station/backup_schedule.h"
 #include "station/device_list.h"
 #include "station/route_alarms.h"
-#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::station {
 namespace {

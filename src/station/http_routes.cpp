@@ -7,6 +7,7 @@
 #include "client/farm_status.h"
 #include "client/settings_client.h"
 #include "host/credential.h"
+#include "pump_store/system_wall_clock.h"
 #include "station/assignment_query.h"
 #include "station/controller_json.h"
 #include "station/coverage_json.h"
@@ -17,7 +18,6 @@
 #include "station/program_requests.h"
 #include "station/receive_time.h"
 #include "station/value_query.h"
-#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::station {
 namespace {

@@ -6,11 +6,11 @@
 #include "host/csv_text.h"
 #include "pump/controller_record.h"
 #include "pump/valve_status.h"
+#include "pump_store/system_wall_clock.h"
 #include "station/named_token.h"
 #include "station/pump_client.h"
 #include "station/time_text.h"
 #include "station/valve_attempt.h"
-#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -218,7 +218,7 @@ class WateringReader {
     return match;
   }
 
-  /// `start` is the report of `open`. A standby or a borrower may hold the later messages.
+  /// `start` is the report of `open`. A standby or a temporary pump may hold the later messages.
   std::optional<NextReport> find_next_report(const InboxMessage& start, const Command& open,
                                              const Watering& watering) const {
     std::map<SequenceNumber, InboxMessage> messages;

@@ -7,9 +7,9 @@
 #include <utility>
 
 #include "crypto/host_crypto.h"
-#include "station/reading_query.h"
 #include "pump_store/valve_changes.h"
 #include "pump_store/valve_json.h"
+#include "station/reading_query.h"
 
 namespace fieldmesh::station {
 namespace {

@@ -4,9 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "pump_store/disk_loss_log.h"
+#include "pump_store/system_wall_clock.h"
 #include "station/device_list.h"
 #include "station/run_executor.h"
-#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::station {
 namespace {

@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "pump_store/schema.h"
-#include "station/service_state.h"
 #include "pump_store/system_wall_clock.h"
+#include "station/service_state.h"
 
 namespace fieldmesh::station {
 

@@ -1,7 +1,7 @@
 #include "station/reading_alarms.h"
 
-#include "station/device_list.h"
 #include "pump_store/stored_coverage.h"
+#include "station/device_list.h"
 
 namespace fieldmesh::station {
 namespace {

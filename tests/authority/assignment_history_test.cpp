@@ -26,8 +26,8 @@ AssignmentMap change_table(AssignmentMap table, std::mt19937& random) {
   return table;
 }
 
-TEST(AssignmentHistoryTest, EverySkippedLoanIsSuspected) {
-  std::size_t loan_count = 0;
+TEST(AssignmentHistoryTest, EverySkippedAssignmentIsSuspected) {
+  std::size_t assignment_count = 0;
   std::size_t cleared_count = 0;
   Authority initial({}, {});
   for (std::uint32_t seed = 1; seed <= 300; ++seed) {
@@ -42,12 +42,12 @@ TEST(AssignmentHistoryTest, EverySkippedLoanIsSuspected) {
         const NodeId controller{kPumpCount + 1 + index};
         const NodeId home{1 + index % kPumpCount};
         const NodeId pump = resolve_pump(table, controller, home);
-        bool was_lent = false;
+        bool was_reassigned = false;
         for (std::size_t version = tables.size(); version-- > 0;) {
           if (resolve_pump(tables[version], controller, home) != pump) {
-            was_lent = true;
-          } else if (was_lent) {
-            ++loan_count;
+            was_reassigned = true;
+          } else if (was_reassigned) {
+            ++assignment_count;
             ASSERT_TRUE(may_have_moved(order, version, controller, home)) << seed;
             ASSERT_TRUE(may_have_moved(order, version, controller, kNoNode)) << seed;
           } else {
@@ -58,11 +58,11 @@ TEST(AssignmentHistoryTest, EverySkippedLoanIsSuspected) {
       tables.push_back(table);
     }
   }
-  EXPECT_GT(loan_count, 1000U);
+  EXPECT_GT(assignment_count, 1000U);
   EXPECT_GT(cleared_count, 1000U);
 }
 
-TEST(AssignmentHistoryTest, LoanThatANodeHasSeenEndIsNotSuspected) {
+TEST(AssignmentHistoryTest, AssignmentThatANodeHasSeenEndIsNotSuspected) {
   Authority authority({}, {});
   const AssignmentMap other{{NodeId{50}, NodeId{2}}};
   for (const AssignmentMap& table : {AssignmentMap{{NodeId{1}, NodeId{2}}}, AssignmentMap{}, other})

@@ -5,8 +5,8 @@
 namespace fieldmesh::harness {
 namespace {
 
-constexpr const char* kFewSendersPath = FIELDMESH_SOURCE_DIR
-    "/tests/promise_check/scenarios/few_senders_beside_delayed_pump.toml";
+constexpr const char* kFewSendersPath =
+    FIELDMESH_SOURCE_DIR "/tests/promise_check/scenarios/few_senders_beside_delayed_pump.toml";
 
 /// With attacks, interference and standbys too, these seeds are an expected failure in
 /// test_known_issues_routing.py.

@@ -28,7 +28,7 @@ enum class Action : std::uint8_t {
   kSendMessage,
   kOpenValve,
   kRestartNode,
-  kRenewSession,
+  kRekeySession,
   kDropFrames,      // The argument is the frame type.
   kBroadcastChunk,  // The data is the source id, the chunk index and a mask for the frame's body.
   kSendWakeFrame,   // The data is a mask for the body.
@@ -115,7 +115,7 @@ class NodeRun {
       case Action::kRestartNode:
         node.restart_node();
         break;
-      case Action::kRenewSession:
+      case Action::kRekeySession:
         insider_->request_session(node.id);
         break;
       case Action::kDropFrames:

@@ -30,7 +30,7 @@ TEST(HistoryFile, HasEachEventTypeInTimeOrder) {
   ScriptedRun run(make_line_scenario(format_event(10, "revoke", "nodes = [4, 5]\nvia = [2]")));
   run.adopt_key(10.5, {2}, 1, {5, 4});
   run.submit_order(10, 2, {4, 5});
-  run.settle_message(2, run.exchange_message(1, 2));
+  run.complete_message(2, run.exchange_message(1, 2));
   run.refuse_message(3, 3);
   run.get_history().record_retirement(11s, 1, Epoch{0});
   run.get_history().record_route(12s, 2, false);
@@ -57,7 +57,7 @@ TEST(HistoryFile, UnconfirmedSendIsASendOnlyIfDelivered) {
   const Offer stored = run.make_offer(2, 1);
   run.get_history().record_unconfirmed_send(1s, stored);
   run.get_history().record_unconfirmed_send(2s, run.make_offer(2, 1));
-  run.settle_message(4, stored);
+  run.complete_message(4, stored);
   run.deliver_message(3, stored);
 
   std::vector<std::string> types;

@@ -76,8 +76,8 @@ void ScriptedRun::deliver_message(double time_s, const Offer& offer, MessageKind
   get_history().record_delivery(from_seconds(time_s), offer.destination, message);
 }
 
-void ScriptedRun::settle_message(double time_s, const Offer& offer, MessageState state) {
-  get_history().record_settlement(from_seconds(time_s), offer.node,
+void ScriptedRun::complete_message(double time_s, const Offer& offer, MessageState state) {
+  get_history().record_completion(from_seconds(time_s), offer.node,
                                   run_->get_field().get_id(offer.destination),
                                   get_message_id(offer), state);
 }
@@ -86,7 +86,7 @@ Offer ScriptedRun::exchange_message(double time_s, std::uint32_t source, double 
   const NodeId pump_id = run_->get_field().get_node(get_index(source)).pump_id;
   const Offer offer = send_message(time_s, source, to_underlying(pump_id));
   deliver_message(time_s + latency_s, offer);
-  settle_message(time_s + latency_s, offer);
+  complete_message(time_s + latency_s, offer);
   return offer;
 }
 

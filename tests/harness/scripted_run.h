@@ -28,8 +28,8 @@ class ScriptedRun {
   Offer refuse_message(double time_s, std::uint32_t source);
   void deliver_message(double time_s, const Offer& offer,
                        MessageKind kind = MessageKind::kApplication);
-  void settle_message(double time_s, const Offer& offer,
-                      MessageState state = MessageState::kAcknowledged);
+  void complete_message(double time_s, const Offer& offer,
+                        MessageState state = MessageState::kAcknowledged);
   /// Sends a reading that is delivered and acknowledged after `latency_s`.
   Offer exchange_message(double time_s, std::uint32_t source, double latency_s = 0.1);
 

@@ -83,11 +83,11 @@ class CapacityFaultRun(FaultRun):
         await self.mesh.submit_order(self.choose_thieves(), self.choose_controller())
         await self.mesh.restart_node(self.generator.choice(senders).node, 1, "keep")
 
-        def count_unsettled() -> int:
-            return sum(len(sender.unsettled) for sender in senders)
+        def count_pending() -> int:
+            return sum(len(sender.pending) for sender in senders)
 
-        while (previous_count := count_unsettled()) > INBOX_BURST_COUNT and await self.wait_until(
-            lambda: count_unsettled() < previous_count, STALL_TIMEOUT_S, "traffic_flows", pump.node
+        while (previous_count := count_pending()) > INBOX_BURST_COUNT and await self.wait_until(
+            lambda: count_pending() < previous_count, STALL_TIMEOUT_S, "traffic_flows", pump.node
         ):
             pass
         self.mesh.record_fault("end_overload", [pump.node])

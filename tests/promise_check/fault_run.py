@@ -185,12 +185,12 @@ class FaultRun(ABC):
             self.lockout_results[pump] = await self.mesh.query_lockout(current_pump)
             await asyncio.sleep(SAMPLE_INTERVAL_S)
 
-    def is_settled(self) -> bool:
+    def is_completed(self) -> bool:
         clients = [client for node, client in self.mesh.clients.items() if node not in self.thieves]
         recorder, stations = self.mesh.recorder, self.mesh.stations.values()
         deliveries = (e for e in reversed(recorder.events) if e["event"].startswith("deliver"))
         return (
-            not any(client.unsettled or client.queued_message_count for client in clients)
+            not any(client.pending or client.queued_message_count for client in clients)
             and len({client.key_id for client in clients}) == 1
             and all(self.lockout_results.values())
             and not any(s.has_pending_interval for s in stations if s.pump in clients)
@@ -205,7 +205,7 @@ class FaultRun(ABC):
         deadline = time.monotonic() + DRAIN_TIMEOUT_S
         while time.monotonic() < deadline:
             await asyncio.sleep(1)
-            if self.is_settled():
+            if self.is_completed():
                 break
 
     async def record_final_state(self) -> None:

@@ -139,21 +139,21 @@ class MixedFaultRun(FaultRun):
     async def change_assignments(self) -> None:
         """Either lends whole pumps and returns them, or moves some controllers to and fro."""
         mesh, generator = self.mesh, self.generator
-        lender = generator.choice(PUMPS)
-        pumps = [PUMPS[lender == PUMPS[0]], lender]
+        home_pump = generator.choice(PUMPS)
+        pumps = [PUMPS[home_pump == PUMPS[0]], home_pump]
         movable = generator.sample(self.victims, len(self.victims) // 2)
-        is_loan = generator.random() < 0.5
+        is_assignment = generator.random() < 0.5
 
         async def move_controllers() -> None:
-            if is_loan:
-                await mesh.lend_controllers(lender, pumps[0], self.via)
+            if is_assignment:
+                await mesh.assign_controllers(home_pump, pumps[0], self.via)
             else:
                 await mesh.move_controllers(movable, pumps[0], self.via)
             pumps.reverse()
 
         if generator.random() < 0.8:
             await self.repeat_fault(move_controllers, 25)
-        if is_loan and pumps[0] == lender:
+        if is_assignment and pumps[0] == home_pump:
             await move_controllers()
 
     async def replace_pump(self) -> None:

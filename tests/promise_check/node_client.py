@@ -25,7 +25,7 @@ SIGNATURE_BYTES = 64
 RETRIED_COMMAND_COUNT = 50
 POLL_INTERVAL_S = 0.05
 DELIVERY_EVENTS = {"application": "deliver", "unordered": "deliver_unordered"}
-SETTLEMENT_EVENTS = {
+COMPLETION_EVENTS = {
     "acknowledged": "ack",
     "unordered": "ack_unordered",
     "failed": "fail",
@@ -82,7 +82,7 @@ class NodeClient:
         # A second reader of the inbox, which is never told that the disk was replaced.
         self.resume_position: Event = {}
         self.resumed_messages: set[int] = set()
-        self.unsettled: dict[tuple[int, str], int] = {}  # By destination and message id.
+        self.pending: dict[tuple[int, str], int] = {}  # By destination and message id.
         # Method, parameters and message id of the last commands that the current disk stored.
         self.stored_commands: deque[tuple[str, Event, str]] = deque(maxlen=RETRIED_COMMAND_COUNT)
         self.marks_read = True  # Takes effect at the next connection.
@@ -111,7 +111,7 @@ class NodeClient:
         self.request_stored_state()
         self.follow_inbox(self.inbox_position, self.handle_message, peek=not self.marks_read)
         self.follow_inbox(self.resume_position, self.handle_resumed_message, peek=True)
-        for destination, message_id in self.unsettled:
+        for destination, message_id in self.pending:
             self.await_message({"destination": destination, "message_id": message_id})
         self.retry_commands()
 
@@ -194,17 +194,17 @@ class NodeClient:
 
     def handle_event(self, item: Event) -> None:
         if item["event"] == "settled":
-            self.handle_settlement(item)
+            self.handle_completion(item)
             return
         self.key_id = item.get("key_id", self.key_id)
         self.epoch = item["epoch"] if item["event"] == "epoch" else self.epoch
         fields = {k: item[k] for k in ("revoked", "epoch", "key_id", "reachable") if k in item}
         self.record_event(item["event"], t=self.recorder.get_time(item["time_us"]), **fields)
 
-    def handle_settlement(self, item: Event) -> None:
-        message = self.unsettled.pop((item["destination"], item["message_id"]), None)
+    def handle_completion(self, item: Event) -> None:
+        message = self.pending.pop((item["destination"], item["message_id"]), None)
         if message is not None:
-            name = SETTLEMENT_EVENTS[item["state"]]
+            name = COMPLETION_EVENTS[item["state"]]
             fields = {key: item[key] for key in ("destination", "receiver") if key in item}
             self.record_event(name, message=message, **fields)
 
@@ -232,7 +232,7 @@ class NodeClient:
         return False
 
     def await_message(self, key: Event) -> None:
-        self.write_request("await", lambda result: self.handle_settlement(key | result), **key)
+        self.write_request("await", lambda result: self.handle_completion(key | result), **key)
 
     def request_stored_state(self) -> asyncio.Event:
         """Records every revoked id and the whole inbox, and then sets the returned event."""
@@ -268,11 +268,11 @@ class NodeClient:
         def handle_result(result: Event) -> None:
             if "error" in result:
                 event.update(event="refuse", reason=result["error"]["code"])
-                event.update(reply_s=self.recorder.get_time(), queued_count=len(self.unsettled))
+                event.update(reply_s=self.recorder.get_time(), queued_count=len(self.pending))
             else:
                 event.update(event="send", t=self.recorder.get_time(result["time_us"]))
                 event.update(message_id=result["message_id"], reply_s=self.recorder.get_time())
-                self.unsettled[destination, result["message_id"]] = message
+                self.pending[destination, result["message_id"]] = message
 
         write = self.write_command if self.is_pump else self.write_request
         write("send", handle_result, payload=payload.hex(), destination=destination)

@@ -324,11 +324,11 @@ class ProcessMesh:
         order = await self.run_command("move", "--yes", "--to", pump, *controllers)
         await self.hand_over_move(order, controllers, pump, via)
 
-    async def lend_controllers(self, lender: int, pump: int, via: int) -> None:
-        """Moves the controllers of `lender` to `pump`, or back if the two are equal."""
-        destination = ["--back"] if pump == lender else ["--to", str(pump)]
-        order = await self.run_command("move", "--yes", lender, *destination)
-        await self.hand_over_move(order, self.list_controllers(lender), pump, via)
+    async def assign_controllers(self, home_pump: int, pump: int, via: int) -> None:
+        """Moves the controllers of `home_pump` to `pump`, or back if the two are equal."""
+        destination = ["--back"] if pump == home_pump else ["--to", str(pump)]
+        order = await self.run_command("move", "--yes", home_pump, *destination)
+        await self.hand_over_move(order, self.list_controllers(home_pump), pump, via)
 
     async def hand_over_move(self, order: str, controllers: list[int], pump: int, via: int) -> None:
         """Commands go to the previous pump until `pump` has a new key."""

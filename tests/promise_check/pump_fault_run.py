@@ -19,7 +19,7 @@ class PumpFaultRun(FaultRun):
         self.commanded = [node for node in mesh.controllers if node not in self.reserved.values()]
 
     async def inject_faults(self) -> None:
-        await self.run_episodes(self.move_and_return, self.lend_and_return, self.cancel_commands)
+        await self.run_episodes(self.move_and_return, self.assign_and_return, self.cancel_commands)
         await self.replace_pump()
 
     async def wait_for_failsafe(self, pump: int) -> None:
@@ -41,17 +41,17 @@ class PumpFaultRun(FaultRun):
             await self.restart_nodes(self.generator.choice(PUMPS))
             await asyncio.sleep(self.generator.choice((0, 10)))
 
-    async def lend_and_return(self) -> None:
+    async def assign_and_return(self) -> None:
         pump, other = self.generator.sample(PUMPS, 2)
         await self.open_valve(self.reserved[pump])
         await self.mesh.kill_node(pump)
         await asyncio.sleep(5)
-        await self.mesh.lend_controllers(pump, other, self.choose_controller())
+        await self.mesh.assign_controllers(pump, other, self.choose_controller())
         await self.wait_for_failsafe(pump)
         await self.open_valve(self.reserved[pump])
         await self.mesh.start_node(pump, "keep")
         await asyncio.sleep(self.generator.choice((0, 10)))
-        await self.mesh.lend_controllers(pump, pump, self.choose_controller())
+        await self.mesh.assign_controllers(pump, pump, self.choose_controller())
         await self.wait_for_failsafe(pump)
 
     async def cancel_commands(self) -> None:

@@ -22,7 +22,7 @@ def check_queued_messages(
     history: History, learned_times: dict[int, dict[int, float]]
 ) -> Iterator[Violation]:
     """A pump that learns of a controller's revocation fails the commands queued for it."""
-    settlements = {e["message"]: e for e in history.by_type["ack"] + history.by_type["fail"]}
+    completions = {e["message"]: e for e in history.by_type["ack"] + history.by_type["fail"]}
     for send in (send for send in history.by_type["send"] if send["kind"] == "command"):
         learned_s = learned_times.get(send["destination"], {}).get(send["node"])
         if learned_s is None or send["t"] > learned_s or send.get("unconfirmed"):
@@ -30,9 +30,9 @@ def check_queued_messages(
         due_s = learned_s + READ_LAG_S
         if history.has_lost_disk(send["node"], send["t"]) or due_s > history.end_s:
             continue
-        settled_s = settlements.get(send["message"], {}).get("t", math.inf)
-        is_late = settled_s > due_s and not history.is_interrupted(send["node"], learned_s, due_s)
-        if is_late or settled_s == math.inf:
+        completed_s = completions.get(send["message"], {}).get("t", math.inf)
+        is_late = completed_s > due_s and not history.is_interrupted(send["node"], learned_s, due_s)
+        if is_late or completed_s == math.inf:
             yield Violation("revoked_queued", f"still queued at {due_s:.1f} s", send)
 
 

@@ -50,7 +50,7 @@ class SafetyChecker:
                 yield Violation(event["promise"], "the expected state was not reached", event)
             elif check := checks.get(event["event"]):
                 yield from check(event, self.disks[event["node"]])
-        yield from self.check_settlements()
+        yield from self.check_completions()
 
     def get_signed_epoch(self) -> int:
         """The epoch of all signed orders together, as docs/credentials.md defines it."""
@@ -191,7 +191,7 @@ class SafetyChecker:
         if event["epoch"] >= self.get_signed_epoch():
             yield Violation("orders_authentic", "no order supersedes the epoch", event)
 
-    def check_settlements(self) -> Iterator[Violation]:
+    def check_completions(self) -> Iterator[Violation]:
         history = self.history
         read_times: dict[tuple[int, int | None], float] = {}  # By message, and node or any.
         for delivery in reversed(history.by_type["deliver"]):
@@ -215,14 +215,14 @@ class SafetyChecker:
             elif history.must_be_kept(send) and not self.may_fail(send, event):
                 yield Violation("no_loss", "failed or forgotten without a lost disk", event)
 
-    def may_fail(self, send: Event, settlement: Event) -> bool:
+    def may_fail(self, send: Event, completion: Event) -> bool:
         history, source, destination = self.history, send["node"], send["destination"]
         if history.has_lost_disk(source, send["t"]):
             return True
-        is_moved = history.is_moved(destination, source, send["t"], settlement["t"])
+        is_moved = history.is_moved(destination, source, send["t"], completion["t"])
         return send["kind"] == "command" and (
             history.has_lost_disk(destination, send["t"])
-            or (is_moved and settlement["event"] == "fail")
+            or (is_moved and completion["event"] == "fail")
         )
 
     def is_read_in_time(self, ack: Event, read_s: float | None, send_s: float) -> bool:

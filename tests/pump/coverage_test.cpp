@@ -82,11 +82,11 @@ TEST(CoverageTest, RestartWithOtherNumbersRaisesAnAlarmUnlessItIsShort) {
 TEST(CoverageTest, AbsentRangeTakesItsBoundsFromItsNeighbors) {
   const std::vector ranges{make_range(7, 0, 5, 10, 14), make_range(7, 8, 9, 30, 30),
                            make_range(7, 5, 8, 0, 0, RangeState::kElsewhere, NodeId{11})};
-  const CoverageInterval loan = compute_coverage(ranges).at(2);
-  EXPECT_EQ(loan.state, kElsewhere);
-  EXPECT_EQ(loan.holder, NodeId{11});
-  EXPECT_EQ(loan.from, make_time(14));
-  EXPECT_EQ(loan.to, make_time(30));
+  const CoverageInterval assignment = compute_coverage(ranges).at(2);
+  EXPECT_EQ(assignment.state, kElsewhere);
+  EXPECT_EQ(assignment.holder, NodeId{11});
+  EXPECT_EQ(assignment.from, make_time(14));
+  EXPECT_EQ(assignment.to, make_time(30));
   EXPECT_THAT(list_alarms(ranges), IsEmpty());
 }
 

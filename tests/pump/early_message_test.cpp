@@ -98,7 +98,7 @@ TEST_F(EarlyMessageTest, HeldMessagesOfARevokedControllerAreNotStored) {
   EXPECT_THAT(pump.read_numbers(), IsEmpty());
 }
 
-TEST_F(EarlyMessageTest, ReceiptDoesNotSettleAMessageOfAnUnansweredRequest) {
+TEST_F(EarlyMessageTest, ReceiptDoesNotCompleteAMessageOfAnUnansweredRequest) {
   // The snapshot has message 0, which the pump stores, and the next two, which it does not get.
   path.settings.drop_filter = drop_downward;
   controller.send_messages(1);
@@ -110,7 +110,7 @@ TEST_F(EarlyMessageTest, ReceiptDoesNotSettleAMessageOfAnUnansweredRequest) {
   controller.send_messages(1);
   run_for(10s);
 
-  // The first page settles message 0. The second opens an unordered range, and its early message
+  // The first page completes message 0. The second opens an unordered range, and its early message
   // takes the controller's last capacity. Its answer is lost.
   controller.restart_node(snapshot);
   path.history.clear();

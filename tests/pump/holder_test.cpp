@@ -32,29 +32,30 @@ struct HolderTest : ReadingFixture {
 TEST_F(HolderTest, MoveWithoutAFaultSendsNothingToTheFormerPump) {
   deliver_readings(1);
   path.history.clear();
-  move_controller(borrower);
+  move_controller(temporary_pump);
   run_for(1h);
   EXPECT_EQ(std::ranges::count_if(path.history, drop_upward), 0);
 }
 
-TEST_F(HolderTest, FiftyLoansCopyNoReading) {
-  for (int loan_index = 0; loan_index < 50; ++loan_index) {
+TEST_F(HolderTest, FiftyAssignmentsCopyNoReading) {
+  for (int assignment_index = 0; assignment_index < 50; ++assignment_index) {
     deliver_readings(1);
-    lend_controller(1);
+    assign_controller(1);
     controller.restart_node();
   }
   run_for(1h);
   EXPECT_EQ(read_sorted_numbers(pump).size(), 50U);
-  EXPECT_EQ(read_sorted_numbers(borrower).size(), 50U);
+  EXPECT_EQ(read_sorted_numbers(temporary_pump).size(), 50U);
 }
 
 TEST_F(HolderTest, ChangeOfPumpByIdentityCopiesNoReading) {
   deliver_readings(5);
-  controller.identity.pump_id = borrower.identity.get_id();
+  controller.identity.pump_id = temporary_pump.identity.get_id();
   controller.restart_node();
-  ASSERT_TRUE(controller.transport->send_message(borrower.identity.get_id(), make_payload(5)));
+  ASSERT_TRUE(
+      controller.transport->send_message(temporary_pump.identity.get_id(), make_payload(5)));
   run_for(5min);
-  EXPECT_THAT(read_sorted_numbers(borrower), ElementsAre(5));
+  EXPECT_THAT(read_sorted_numbers(temporary_pump), ElementsAre(5));
 }
 
 TEST_F(HolderTest, SuccessorKeepsTheRefilledReadingsAtTheNextMove) {
@@ -63,22 +64,22 @@ TEST_F(HolderTest, SuccessorKeepsTheRefilledReadingsAtTheNextMove) {
   move_controller(third_pump);
   run_for(1min);
   controller.restart_node();
-  move_controller(borrower);
+  move_controller(temporary_pump);
   deliver_readings(1);
   EXPECT_EQ(third_pump.read_numbers(), make_numbers(0, 20));
-  EXPECT_THAT(read_sorted_numbers(borrower), ElementsAre(20));
+  EXPECT_THAT(read_sorted_numbers(temporary_pump), ElementsAre(20));
 }
 
 TEST_F(HolderTest, RestartDuringARefillCopiesOnlyTheWindowToTheNextPump) {
   deliver_readings(500);
   revoke_pump(pump);
-  move_controller(borrower);
-  while (borrower.read_numbers().size() < 200) run_for(10ms);
+  move_controller(temporary_pump);
+  while (temporary_pump.read_numbers().size() < 200) run_for(10ms);
   controller.restart_node();
   move_controller(third_pump);
   run_for(1h);
   const std::size_t stored_count =
-      read_sorted_numbers(borrower).size() + read_sorted_numbers(third_pump).size();
+      read_sorted_numbers(temporary_pump).size() + read_sorted_numbers(third_pump).size();
   EXPECT_GE(stored_count, 500U);
   EXPECT_LE(stored_count, 500U + kMaxWindowSize);
 }
@@ -89,12 +90,12 @@ TEST_F(HolderTest, RefillOfARevokedPumpsReadingsLosesNoRequestId) {
         ->send_valve_command(kControllerId, {ValveAction::kOpen, 10s, 60s}, "only once")
         .value();
   };
-  lend_controller(1000);
+  assign_controller(1000);
   run_for(1min);
   send_open();
   run_for(1min);
   deliver_readings(1);
-  revoke_pump(borrower);
+  revoke_pump(temporary_pump);
   run_for(1h);
   controller.restart_node();
   replace_disk(pump);
@@ -107,100 +108,101 @@ TEST_F(HolderTest, RefillOfARevokedPumpsReadingsLosesNoRequestId) {
   EXPECT_EQ(controller.valve_open_count, 1U);
 }
 
-TEST_F(HolderTest, FormerPumpStoresItsRefillAndTheNextLoanInOrder) {
-  lend_controller(2);
-  const Disk backup = borrower.disk;
-  for (int loan_index = 0; loan_index < 2; ++loan_index) {
+TEST_F(HolderTest, FormerPumpStoresItsRefillAndTheNextAssignmentInOrder) {
+  assign_controller(2);
+  const Disk backup = temporary_pump.disk;
+  for (int assignment_index = 0; assignment_index < 2; ++assignment_index) {
     controller.restart_node();
-    lend_controller(2);
+    assign_controller(2);
   }
   for (const Disk& disk : {backup, Disk{}}) {
-    replace_disk(borrower, disk);
+    replace_disk(temporary_pump, disk);
     run_for(2min);
-    EXPECT_EQ(borrower.read_numbers(), make_numbers(0, 6));
+    EXPECT_EQ(temporary_pump.read_numbers(), make_numbers(0, 6));
   }
-  lend_controller(2);
-  EXPECT_EQ(borrower.read_numbers(), make_numbers(0, 8));
+  assign_controller(2);
+  EXPECT_EQ(temporary_pump.read_numbers(), make_numbers(0, 8));
 }
 
 TEST_F(HolderTest, FormerPumpThatDoesNotAnswerDelaysNoOther) {
   deliver_readings(1);
-  move_controller(borrower);
+  move_controller(temporary_pump);
   deliver_readings(1);
   move_controller(third_pump);
   deliver_readings(1);
   path.settings.drop_filter = drop_upward;
   replace_disk(pump);
-  replace_disk(borrower);
+  replace_disk(temporary_pump);
   run_for(2min);
-  EXPECT_THAT(read_sorted_numbers(borrower), ElementsAre(1));
+  EXPECT_THAT(read_sorted_numbers(temporary_pump), ElementsAre(1));
   path.settings = {};
   run_for(2min);
   EXPECT_THAT(read_sorted_numbers(pump), ElementsAre(0));
 }
 
 TEST_F(HolderTest, RestoredControllerSendsNothingToAFormerPumpBeforeItsOwnAnswers) {
-  lend_controller(2);
+  assign_controller(2);
   deliver_readings(1);
   path.settings.drop_filter = drop_upward;
-  replace_disk(borrower);
+  replace_disk(temporary_pump);
   controller.restart_node(controller.disk);
   run_for(5min);
-  EXPECT_THAT(read_sorted_numbers(borrower), IsEmpty());
+  EXPECT_THAT(read_sorted_numbers(temporary_pump), IsEmpty());
   path.settings = {};
   run_for(5min);
-  EXPECT_THAT(read_sorted_numbers(borrower), ElementsAre(0, 1));
+  EXPECT_THAT(read_sorted_numbers(temporary_pump), ElementsAre(0, 1));
 }
 
 TEST_F(HolderTest, ReadingThatADeadPumpHasMissedReachesTheNextOneInOrder) {
   path.settings.drop_filter = drop_upward;
   deliver_readings(1);
-  move_controller(borrower);
+  move_controller(temporary_pump);
   deliver_readings(1);
-  EXPECT_THAT(borrower.read_numbers(), ElementsAre(0, 1));
+  EXPECT_THAT(temporary_pump.read_numbers(), ElementsAre(0, 1));
 }
 
 // The controller and the next pump are in the same state as in the previous test.
 TEST_F(HolderTest, ReadingWhoseReceiptIsLostAtAMoveReachesBothPumpsUnderOneId) {
   path.settings.drop_filter = drop_downward;
   deliver_readings(1);
-  move_controller(borrower);
+  move_controller(temporary_pump);
   run_for(1min);
-  EXPECT_EQ(borrower.read_messages().at(0).id, pump.read_messages().at(0).id);
+  EXPECT_EQ(temporary_pump.read_messages().at(0).id, pump.read_messages().at(0).id);
   EXPECT_THAT(list_alarms(pump), IsEmpty());
-  EXPECT_THAT(list_alarms(borrower), IsEmpty());
+  EXPECT_THAT(list_alarms(temporary_pump), IsEmpty());
 }
 
 TEST_F(HolderTest, CorruptLedgerIsRepairedFromThePumpHistory) {
   deliver_readings(3);
-  move_controller(borrower);
+  move_controller(temporary_pump);
   deliver_readings(1500);
   corrupt_ledger_records(2);
   controller.restart_node();
   run_for(1h);
   EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 3));
   EXPECT_THAT(list_alarms(pump), IsEmpty());
-  replace_disk(borrower);
+  replace_disk(temporary_pump);
   run_for(1h);
-  EXPECT_EQ(read_sorted_numbers(borrower).size() + count_lost_messages(borrower), 1500U);
+  EXPECT_EQ(read_sorted_numbers(temporary_pump).size() + count_lost_messages(temporary_pump),
+            1500U);
 }
 
-TEST_F(HolderTest, ReadingsOfLoansThatOverflowTheLedgerStayWithTheirPumps) {
+TEST_F(HolderTest, ReadingsOfAssignmentsThatOverflowTheLedgerStayWithTheirPumps) {
   move_controller(third_pump);
   deliver_readings(3);
-  for (int loan_index = 0; loan_index < 100; ++loan_index) {
-    lend_controller(2);
+  for (int assignment_index = 0; assignment_index < 100; ++assignment_index) {
+    assign_controller(2);
     deliver_readings(1);
   }
-  const MessageNumbers borrowed_numbers = read_sorted_numbers(borrower);
-  ASSERT_EQ(borrowed_numbers.size(), 200U);
+  const MessageNumbers assigned_numbers = read_sorted_numbers(temporary_pump);
+  ASSERT_EQ(assigned_numbers.size(), 200U);
   controller.restart_node();
-  replace_disk(borrower);
+  replace_disk(temporary_pump);
   replace_disk(third_pump);
   run_for(1h);
   EXPECT_EQ(read_sorted_numbers(pump).size(), 100U);
-  EXPECT_EQ(read_sorted_numbers(borrower), borrowed_numbers);
-  revoke_pump(borrower);
+  EXPECT_EQ(read_sorted_numbers(temporary_pump), assigned_numbers);
+  revoke_pump(temporary_pump);
   run_for(1h);
   controller.restart_node();
   move_controller(third_pump);
@@ -212,8 +214,8 @@ TEST_F(HolderTest, ReadingsOfLoansThatOverflowTheLedgerStayWithTheirPumps) {
 
 // Version 0.2.0 kept only the last 8 moves. An earlier pump may be intact, or revoked or emptied.
 TEST_F(HolderTest, ReadingsWhoseHolderIsForgottenAreCopiedUnderTheirIds) {
-  for (int loan_index = 0; loan_index < 5; ++loan_index) {
-    lend_controller(1);
+  for (int assignment_index = 0; assignment_index < 5; ++assignment_index) {
+    assign_controller(1);
     deliver_readings(1);
   }
   corrupt_ledger_records(SIZE_MAX);
@@ -221,7 +223,7 @@ TEST_F(HolderTest, ReadingsWhoseHolderIsForgottenAreCopiedUnderTheirIds) {
   run_for(10min);
   const std::vector<InboxMessage> copies = pump.read_messages(MessageKind::kUnordered);
   ASSERT_FALSE(copies.empty());
-  EXPECT_EQ(copies[0].id, borrower.read_messages().at(0).id);
+  EXPECT_EQ(copies[0].id, temporary_pump.read_messages().at(0).id);
   EXPECT_THAT(list_alarms(pump), IsEmpty());
 }
 
@@ -229,11 +231,11 @@ TEST_F(HolderTest, ReadingsWhoseHolderIsForgottenAreCopiedUnderTheirIds) {
 TEST_F(HolderTest, LogWithoutARecordedPumpGoesToTheNewIdentitysPumpWithoutAClaimOfLoss) {
   deliver_readings(1500);
   erase_recorded_pumps();
-  controller.identity.pump_id = borrower.identity.get_id();
+  controller.identity.pump_id = temporary_pump.identity.get_id();
   controller.restart_node();
   run_for(10min);
-  EXPECT_EQ(borrower.read_messages().back().id, pump.read_messages().back().id);
-  EXPECT_THAT(list_alarms(borrower), ElementsAre(CoverageAlarm::kReadingsUnverified));
+  EXPECT_EQ(temporary_pump.read_messages().back().id, pump.read_messages().back().id);
+  EXPECT_THAT(list_alarms(temporary_pump), ElementsAre(CoverageAlarm::kReadingsUnverified));
 }
 
 TEST_F(HolderTest, PumpClaimsItsMessagesOfALogWithoutARecordedPump) {
@@ -242,13 +244,13 @@ TEST_F(HolderTest, PumpClaimsItsMessagesOfALogWithoutARecordedPump) {
   const Disk upgraded = controller.disk;
   controller.restart_node();
   run_for(1min);
-  move_controller(borrower);
+  move_controller(temporary_pump);
   run_for(10min);
   // This copy is moved before its provisioned pump has heard it.
   move_controller(third_pump);
   replace_disk(controller, upgraded);
   run_for(10min);
-  for (const Pump* node : {&borrower, &third_pump}) {
+  for (const Pump* node : {&temporary_pump, &third_pump}) {
     EXPECT_THAT(read_sorted_numbers(*node), IsEmpty());
     EXPECT_THAT(list_alarms(*node), IsEmpty());
     EXPECT_EQ(count_covered_messages(*node, CoverageState::kElsewhere), 1500U);
@@ -257,7 +259,7 @@ TEST_F(HolderTest, PumpClaimsItsMessagesOfALogWithoutARecordedPump) {
 
 TEST_F(HolderTest, WrappedLogThatIsOlderThanTheLastReadingIsUnordered) {
   const Disk early_copy = controller.disk;
-  lend_controller(1);
+  assign_controller(1);
   deliver_readings(1500);
   queue_readings(2);
   const Disk wrapped_disk = controller.disk;
@@ -303,10 +305,10 @@ TEST_F(HolderTest, RefillFromALogThatBeginsInAnOfflineBootIsOrdered) {
   EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
 }
 
-TEST_F(HolderTest, ReturnAfterALoanWithoutAClockOriginIsOrdered) {
+TEST_F(HolderTest, ReturnAfterAnAssignmentWithoutAClockOriginIsOrdered) {
   deliver_readings(1);
   path.settings.latency = 2s;  // No handshake gives an origin.
-  move_controller(borrower);
+  move_controller(temporary_pump);
   controller.restart_node();
   queue_readings(1000);
   controller.restart_node();
@@ -319,9 +321,9 @@ TEST_F(HolderTest, ReturnAfterALoanWithoutAClockOriginIsOrdered) {
   EXPECT_EQ(controller.acknowledged.size(), 2001U);
 }
 
-TEST_F(HolderTest, BacklogIsOrderedAfterALongLoanWithMoreRestartsThanTheHistoryHolds) {
+TEST_F(HolderTest, BacklogIsOrderedAfterALongAssignmentWithMoreRestartsThanTheHistoryHolds) {
   deliver_readings(1);
-  move_controller(borrower);
+  move_controller(temporary_pump);
   for (int boot_index = 0; boot_index < 45; ++boot_index) {
     controller.restart_node();
     deliver_readings(40);
@@ -350,11 +352,11 @@ TEST_F(HolderTest, RefillOfABackupFromBeforeTwentyFiveRestartsIsOrdered) {
   EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
 }
 
-TEST_F(HolderTest, RevokedBorrowersReadingsAndNewOnesBothProgress) {
-  lend_controller(1000);
+TEST_F(HolderTest, RevokedTemporaryPumpsReadingsAndNewOnesBothProgress) {
+  assign_controller(1000);
   deliver_readings(1);
   path.settings.latency = 1s;
-  revoke_pump(borrower);
+  revoke_pump(temporary_pump);
   // The outbox is never empty, and the transfer alone takes over a minute.
   for (int second = 0; second < 240; ++second) {
     controller.send_messages(1);
@@ -365,13 +367,13 @@ TEST_F(HolderTest, RevokedBorrowersReadingsAndNewOnesBothProgress) {
 }
 
 TEST_F(HolderTest, FormerPumpAsksANewDiskForItsInventory) {
-  lend_controller(500);
+  assign_controller(500);
   run_for(1min);
-  replace_disk(borrower);
-  while (borrower.read_numbers().empty()) run_for(10ms);
+  replace_disk(temporary_pump);
+  while (temporary_pump.read_numbers().empty()) run_for(10ms);
   replace_disk(controller);
   run_for(5min);
-  EXPECT_EQ(read_sorted_numbers(borrower).size() + count_lost_messages(borrower), 500U);
+  EXPECT_EQ(read_sorted_numbers(temporary_pump).size() + count_lost_messages(temporary_pump), 500U);
 }
 
 }  // namespace

@@ -141,7 +141,7 @@ TEST_F(MoveTest, RepairedPumpDeliversACommandThatItAcceptedBeforeTheReturn) {
   EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0));
 }
 
-TEST_F(MoveTest, RestoredPumpRepeatsNoCommandAfterALoanWithoutReadings) {
+TEST_F(MoveTest, RestoredPumpRepeatsNoCommandAfterAnAssignmentWithoutReadings) {
   assign_pumps({{kPumpId, kNewPumpId}});
   new_pump.send_messages(1);
   const Disk backup = new_pump.disk;
@@ -160,7 +160,7 @@ TEST_F(MoveTest, RestoredPumpRepeatsNoCommandAfterALoanWithoutReadings) {
   EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
 }
 
-TEST_F(MoveTest, BorrowingPumpFailsCommandsWhenTheLoanEnds) {
+TEST_F(MoveTest, TemporaryPumpFailsCommandsWhenTheAssignmentEnds) {
   assign_pumps({{kPumpId, kNewPumpId}});
   deliver_readings(1);
   new_pump.restart_node();
@@ -171,7 +171,7 @@ TEST_F(MoveTest, BorrowingPumpFailsCommandsWhenTheLoanEnds) {
   EXPECT_EQ(new_pump.send_message(), tl::unexpected(SendError::kInvalidDestination));
 }
 
-TEST_F(MoveTest, EndOfALoanFailsCommandsForAControllerThatNeverConnected) {
+TEST_F(MoveTest, EndOfAnAssignmentFailsCommandsForAControllerThatNeverConnected) {
   assign_pumps({{kControllerId, kNewPumpId}});
   const MessageId id = new_pump.send_message().value();
   new_pump.restart_node();
@@ -182,7 +182,7 @@ TEST_F(MoveTest, EndOfALoanFailsCommandsForAControllerThatNeverConnected) {
   EXPECT_EQ(new_pump.send_message(), tl::unexpected(SendError::kInvalidDestination));
 }
 
-TEST_F(MoveTest, EndOfAPumpsLoanFailsOnlyCommandsForTheControllersThatItReports) {
+TEST_F(MoveTest, EndOfAPumpsAssignmentFailsOnlyCommandsForTheControllersThatItReports) {
   constexpr NodeId kOwnControllerId{40};
   pump.get_network().other_pump_ids.push_back(kNewPumpId);
   new_pump.get_network().other_pump_ids.push_back(kPumpId);
@@ -198,7 +198,7 @@ TEST_F(MoveTest, EndOfAPumpsLoanFailsOnlyCommandsForTheControllersThatItReports)
   EXPECT_EQ(new_pump.transport->get_message_state(kOwnControllerId, own_id), MessageState::kQueued);
 }
 
-TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsItsCommandsAfterTheReturn) {
+TEST_F(MoveTest, TemporaryPumpThatMissedTheAssignmentFailsItsCommandsAfterTheReturn) {
   pump.get_network().other_pump_ids.push_back(kNewPumpId);
   new_pump.get_network().other_pump_ids.push_back(kPumpId);
   ASSERT_TRUE(environment.authority.sign_assignments({{kPumpId, kNewPumpId}}, {}));
@@ -208,7 +208,7 @@ TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsItsCommandsAfterTheReturn) {
   EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
 }
 
-TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsACommandThatFollowsTheReturn) {
+TEST_F(MoveTest, TemporaryPumpThatMissedTheAssignmentFailsACommandThatFollowsTheReturn) {
   pump.get_network().other_pump_ids.push_back(kNewPumpId);
   new_pump.get_network().other_pump_ids.push_back(kPumpId);
   ASSERT_TRUE(environment.authority.sign_assignments({{kPumpId, kNewPumpId}}, {}));
@@ -218,7 +218,7 @@ TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsACommandThatFollowsTheReturn) {
   EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
 }
 
-TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsItsCommandsAfterARestart) {
+TEST_F(MoveTest, TemporaryPumpThatMissedTheAssignmentFailsItsCommandsAfterARestart) {
   pump.get_network().other_pump_ids.push_back(kNewPumpId);
   new_pump.get_network().other_pump_ids.push_back(kPumpId);
   ASSERT_TRUE(environment.authority.sign_assignments({{kPumpId, kNewPumpId}}, {}));
@@ -232,7 +232,7 @@ TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsItsCommandsAfterARestart) {
   EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
 }
 
-TEST_F(MoveTest, BorrowerFailsItsCommandsWhenTheLoanPassesToAnotherPump) {
+TEST_F(MoveTest, TemporaryPumpFailsItsCommandsWhenTheAssignmentPassesToAnotherPump) {
   constexpr NodeId kThirdPumpId{10};
   auto& third_pump = further_pumps.emplace_back(environment, kThirdPumpId);
   third_pump.get_network().other_pump_ids.push_back(kNewPumpId);
@@ -247,7 +247,7 @@ TEST_F(MoveTest, BorrowerFailsItsCommandsWhenTheLoanPassesToAnotherPump) {
   EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
 }
 
-TEST_F(MoveTest, EndOfASingleMoveKeepsCommandsForAControllerWhosePumpIsLent) {
+TEST_F(MoveTest, EndOfASingleMoveKeepsCommandsForAControllerWhosePumpIsReassigned) {
   assign_pumps({{kControllerId, kNewPumpId}, {kPumpId, kNewPumpId}});
   new_pump.send_messages(1);
   assign_pumps({{kPumpId, kNewPumpId}});
@@ -324,7 +324,7 @@ TEST_F(MoveTest, CommandsOfAnUnstoredFirstSessionDoNotCountAsUnsent) {
   }
 }
 
-TEST_F(MoveTest, AuditOfAFormerPumpFailsNoCommandOfTheCurrentOne) {
+TEST_F(MoveTest, InventoryOfAFormerPumpFailsNoCommandOfTheCurrentOne) {
   pump.get_network().other_pump_ids.push_back(kNewPumpId);
   new_pump.get_network().other_pump_ids.push_back(kPumpId);
   assign_pumps({{kPumpId, kNewPumpId}});
@@ -345,7 +345,7 @@ TEST_F(MoveTest, AuditOfAFormerPumpFailsNoCommandOfTheCurrentOne) {
   EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0));
 }
 
-TEST_F(MoveTest, EndOfAnotherLoanKeepsCommandsForAnAssignedController) {
+TEST_F(MoveTest, EndOfAnotherAssignmentKeepsCommandsForAnAssignedController) {
   assign_pumps({{kControllerId, kNewPumpId}, {NodeId{5}, kNewPumpId}});
   new_pump.send_messages(1);
   assign_pumps({{kControllerId, kNewPumpId}});
@@ -353,7 +353,7 @@ TEST_F(MoveTest, EndOfAnotherLoanKeepsCommandsForAnAssignedController) {
   EXPECT_THAT(new_pump.acknowledged, testing::ElementsAre(0));
 }
 
-TEST_F(MoveTest, RestartedPumpDeliversACommandThatIsOlderThanTheBorrowersStream) {
+TEST_F(MoveTest, RestartedPumpDeliversACommandThatIsOlderThanTheTemporaryPumpsStream) {
   assign_pumps({{kPumpId, kNewPumpId}});
   deliver_readings(1);
   const SignedOrder order = environment.authority.sign_assignments({}, {}).value();
@@ -407,8 +407,8 @@ TEST_F(MoveTest, ReturningControllerDoesNotReopenAnEvictedStream) {
   EXPECT_THAT(pump.failed, testing::ElementsAre(1));
 }
 
-/// The lender is cut off with message 0 queued.
-struct CutOffLenderTest : MoveTest {
+/// The home pump is cut off with message 0 queued.
+struct CutOffHomePumpTest : MoveTest {
   void queue_first_message() {
     path.settings.drop_filter = [](const Datagram& datagram) {
       return datagram.origin == kPumpId || datagram.destination == kPumpId;
@@ -416,8 +416,9 @@ struct CutOffLenderTest : MoveTest {
     pump.send_messages(1);
     run_for(1s);
   }
-  /// The lender accepts messages 1 and 2 in two boots. The borrower then opens later streams.
-  void lend_and_return(std::size_t borrower_stream_count) {
+  /// The home pump accepts messages 1 and 2 in two boots. The temporary pump then opens later
+  /// streams.
+  void assign_and_return(std::size_t temporary_pump_stream_count) {
     is_old_pump_informed = false;
     assign_pumps({{kControllerId, kNewPumpId}});
     deliver_readings(1);
@@ -428,47 +429,47 @@ struct CutOffLenderTest : MoveTest {
       pump.restart_node();
       run_for(1s);
     }
-    for (std::size_t count = 0; count < borrower_stream_count; ++count) {
+    for (std::size_t count = 0; count < temporary_pump_stream_count; ++count) {
       new_pump.restart_node();
       new_pump.send_messages(1);
       run_for(2min);
     }
-    ASSERT_EQ(new_pump.acknowledged.size(), borrower_stream_count);
+    ASSERT_EQ(new_pump.acknowledged.size(), temporary_pump_stream_count);
     path.settings.drop_filter = nullptr;
     controller.apply_order(order);
     run_for(5min);
   }
 };
 
-TEST_F(CutOffLenderTest, MessagesReachAControllerThatWasEmptiedBeforeTheLoan) {
+TEST_F(CutOffHomePumpTest, MessagesReachAControllerThatWasEmptiedBeforeTheAssignment) {
   queue_first_message();
   controller.restart_node(Disk{});
-  lend_and_return(1);
+  assign_and_return(1);
   EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0, 1, 2));
   EXPECT_THAT(controller.read_numbers(), testing::ElementsAre(0, 0, 1, 2));
 }
 
-TEST_F(CutOffLenderTest, MessagesReachAnEmptiedControllerAfterALoanWithManyStreams) {
+TEST_F(CutOffHomePumpTest, MessagesReachAnEmptiedControllerAfterAnAssignmentWithManyStreams) {
   queue_first_message();
   controller.restart_node(Disk{});
-  lend_and_return(2 * kInboxMarkCount);
+  assign_and_return(2 * kInboxMarkCount);
   EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0, 1, 2));
 }
 
-TEST_F(CutOffLenderTest, MessagesReachAControllerThatWasRestoredBeforeTheLoan) {
+TEST_F(CutOffHomePumpTest, MessagesReachAControllerThatWasRestoredBeforeTheAssignment) {
   const Disk backup = controller.disk;
   pump.restart_node();
   controller.restart_node();
   run_for(2min);
   queue_first_message();
   controller.restart_node(backup);
-  lend_and_return(1);
+  assign_and_return(1);
   EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0, 1, 2));
 }
 
-TEST_F(CutOffLenderTest, EvictedStreamFailsNoMessageOfALaterStream) {
+TEST_F(CutOffHomePumpTest, EvictedStreamFailsNoMessageOfALaterStream) {
   queue_first_message();
-  lend_and_return(2 * kInboxMarkCount);
+  assign_and_return(2 * kInboxMarkCount);
   EXPECT_THAT(pump.failed, testing::ElementsAre(0));
   EXPECT_THAT(pump.acknowledged, testing::ElementsAre(1, 2));
 }
@@ -505,7 +506,7 @@ TEST_F(MoveTest, RandomMovesAndRestartsLoseAndReorderNoReading) {
 }
 
 struct BackfillTest : MoveTest {
-  void lend_controller(std::size_t reading_count) {
+  void assign_controller(std::size_t reading_count) {
     assign_pumps({{kPumpId, kNewPumpId}});
     deliver_readings(reading_count);
     assign_pumps({});
@@ -519,7 +520,7 @@ struct BackfillTest : MoveTest {
   }
 };
 
-TEST_F(BackfillTest, ReadingsOfARevokedBorrowerKeepTheirIdsAndSendTimes) {
+TEST_F(BackfillTest, ReadingsOfARevokedTemporaryPumpKeepTheirIdsAndSendTimes) {
   deliver_readings(2);
   assign_pumps({{kPumpId, kNewPumpId}});
   deliver_readings(1);
@@ -550,7 +551,7 @@ TEST_F(BackfillTest, ReadingsOfARevokedBorrowerKeepTheirIdsAndSendTimes) {
 TEST_F(BackfillTest, ReadingThatReachedBothPumpsIsNotRepeated) {
   path.settings.drop_filter = drop_downward;
   deliver_readings(1);
-  lend_controller(1);
+  assign_controller(1);
   path.settings.drop_filter = {};
   deliver_readings(1);
   ASSERT_EQ(new_pump.read_numbers(), make_numbers(0, 2));
@@ -561,7 +562,7 @@ TEST_F(BackfillTest, ReadingThatReachedBothPumpsIsNotRepeated) {
 }
 
 TEST_F(BackfillTest, NextReadingAfterABackfillIsOrdered) {
-  lend_controller(2);
+  assign_controller(2);
   deliver_readings(1);
   revoke_node(kNewPumpId);
   run_for(2min);
@@ -572,7 +573,7 @@ TEST_F(BackfillTest, NextReadingAfterABackfillIsOrdered) {
 
 TEST_F(BackfillTest, RefillRepeatsNoBackfilledReading) {
   deliver_readings(1);
-  lend_controller(2);
+  assign_controller(2);
   controller.restart_node();
   run_for(2min);
   revoke_node(kNewPumpId);
@@ -584,7 +585,7 @@ TEST_F(BackfillTest, RefillRepeatsNoBackfilledReading) {
 }
 
 TEST_F(BackfillTest, RestoredPumpIsBackfilledAgain) {
-  lend_controller(2);
+  assign_controller(2);
   deliver_readings(1);
   revoke_node(kNewPumpId);
   const Disk backup = pump.disk;
@@ -594,11 +595,11 @@ TEST_F(BackfillTest, RestoredPumpIsBackfilledAgain) {
   EXPECT_EQ(read_sorted_numbers(), make_numbers(0, 5));
 }
 
-TEST_F(BackfillTest, BorrowerThatLostItsDiskIsRefilledByTheNextLoan) {
-  lend_controller(2);
+TEST_F(BackfillTest, TemporaryPumpThatLostItsDiskIsRefilledByTheNextAssignment) {
+  assign_controller(2);
   deliver_readings(1);
   new_pump.restart_node(Disk{});
-  lend_controller(1);
+  assign_controller(1);
   EXPECT_THAT(new_pump.read_numbers(), testing::ElementsAre(0, 1, 3));
 }
 
@@ -619,8 +620,8 @@ TEST_P(RandomBackfillTest, PumpStoresEachReadingOnceDespiteLossAndRestarts) {
   path.settings.loss_probability = 0.2;
   path.settings.duplicate_probability = 0.2;
   path.settings.jitter = 500ms;
-  // More than 3 loans overflow the PumpHistory.
-  for (int loan_index = 0; loan_index <= GetParam() % 6; ++loan_index) {
+  // More than 3 temporary assignments overflow the PumpHistory.
+  for (int assignment_index = 0; assignment_index <= GetParam() % 6; ++assignment_index) {
     assign_pumps({{kPumpId, kNewPumpId}});
     send_with_restarts(15);
     assign_pumps({});

@@ -6,47 +6,49 @@ namespace {
 
 struct PumpHistoryTest : testing::Test, HolderTestbed {};
 
-TEST_F(PumpHistoryTest, NewBorrowerDeliversAMessageOfAnEarlierBootAfterManyLoans) {
+TEST_F(PumpHistoryTest, NewTemporaryPumpDeliversAMessageOfAnEarlierBootAfterManyAssignments) {
   for (std::size_t count = 0; count < PumpHistory::capacity(); ++count) {
     move_controller(count % 2 == 0 ? *pumps[1] : pump);
     deliver_readings(1);
   }
-  Pump& borrower = *pumps[2];
-  borrower.acknowledgement_check = pump.acknowledgement_check;
+  Pump& temporary_pump = *pumps[2];
+  temporary_pump.acknowledgement_check = pump.acknowledgement_check;
   const SignedOrder order =
-      environment.authority.sign_assignments({{kControllerId, borrower.identity.get_id()}}, {})
+      environment.authority
+          .sign_assignments({{kControllerId, temporary_pump.identity.get_id()}}, {})
           .value();
   path.settings.drop_filter = [&](const Datagram& datagram) {
-    return datagram.origin == borrower.identity.get_id();
+    return datagram.origin == temporary_pump.identity.get_id();
   };
-  borrower.apply_order(order);
-  borrower.send_messages(1);
+  temporary_pump.apply_order(order);
+  temporary_pump.send_messages(1);
   run_for(1min);
-  borrower.restart_node();
+  temporary_pump.restart_node();
   pump.restart_node();
   pump.send_messages(1);
   run_for(2min);
   path.settings = {};
   apply_order(order);
   run_for(5min);
-  EXPECT_THAT(borrower.acknowledged, testing::ElementsAre(0));
+  EXPECT_THAT(temporary_pump.acknowledged, testing::ElementsAre(0));
 }
 
-TEST(PowerLossAtAMoveTest, KeepsTheBorrowersMessageOfAnEarlierBoot) {
+TEST(PowerLossAtAMoveTest, KeepsTheTemporaryPumpsMessageOfAnEarlierBoot) {
   for (std::uint64_t operation_count = 0; operation_count < 12; ++operation_count) {
     HolderTestbed testbed;
-    HolderTestbed::Pump& borrower = *testbed.pumps[1];
-    borrower.acknowledgement_check = testbed.pump.acknowledgement_check;
-    const NodeId borrower_id = borrower.identity.get_id();
+    HolderTestbed::Pump& temporary_pump = *testbed.pumps[1];
+    temporary_pump.acknowledgement_check = testbed.pump.acknowledgement_check;
+    const NodeId temporary_pump_id = temporary_pump.identity.get_id();
     const SignedOrder order =
-        testbed.environment.authority.sign_assignments({{kControllerId, borrower_id}}, {}).value();
+        testbed.environment.authority.sign_assignments({{kControllerId, temporary_pump_id}}, {})
+            .value();
     testbed.path.settings.drop_filter = [&](const Datagram& datagram) {
-      return datagram.origin == borrower_id;
+      return datagram.origin == temporary_pump_id;
     };
-    borrower.apply_order(order);
-    borrower.send_messages(1);
+    temporary_pump.apply_order(order);
+    temporary_pump.send_messages(1);
     testbed.run_for(1min);
-    borrower.restart_node();
+    temporary_pump.restart_node();
     testbed.pump.restart_node();
     testbed.pump.send_messages(1);
     testbed.run_for(2min);
@@ -54,7 +56,7 @@ TEST(PowerLossAtAMoveTest, KeepsTheBorrowersMessageOfAnEarlierBoot) {
     testbed.controller.disk.flash.schedule_power_loss(operation_count);
     testbed.path.settings = {};
     testbed.run_for(5min);
-    EXPECT_THAT(borrower.acknowledged, testing::ElementsAre(0)) << operation_count;
+    EXPECT_THAT(temporary_pump.acknowledged, testing::ElementsAre(0)) << operation_count;
   }
 }
 

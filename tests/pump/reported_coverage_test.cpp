@@ -32,9 +32,9 @@ struct ReportedCoverageTest : ReadingFixture {
   }
 };
 
-TEST_F(ReportedCoverageTest, LoanIsElsewhereAndARestartIsUnverified) {
+TEST_F(ReportedCoverageTest, AssignmentIsElsewhereAndARestartIsUnverified) {
   deliver_readings(2);
-  lend_controller(3);
+  assign_controller(3);
   deliver_readings(2);
   controller.restart_node();
   run_for(1h);
@@ -105,19 +105,19 @@ TEST_F(ReportedCoverageTest, RevocationWithAReadingInFlightClaimsNoLoss) {
 }
 
 TEST_F(ReportedCoverageTest, RevokedPumpWithoutReadingsRaisesNoAlarm) {
-  move_controller(borrower);
+  move_controller(temporary_pump);
   revoke_pump(pump);
   controller.send_messages(1);
   run_for(20s);
   revoke_controller();
   run_for(1min);
-  EXPECT_THAT(list_alarms(borrower), IsEmpty());
+  EXPECT_THAT(list_alarms(temporary_pump), IsEmpty());
 }
 
 TEST_F(ReportedCoverageTest, SuccessorsReportARevokedPumpsEvictedReadingsAsTheSameRange) {
-  lend_controller(30);
+  assign_controller(30);
   deliver_readings(1500);
-  revoke_pump(borrower);
+  revoke_pump(temporary_pump);
   run_for(2min);
   move_controller(third_pump);
   run_for(2min);
@@ -171,7 +171,7 @@ TEST_F(ReportedCoverageTest, ReadingsOfADiskThatReturnsAfterLaterOnesAreUnordere
 
 TEST_F(ReportedCoverageTest, DestroyedNewestPageCountsOnlyTheReadingsThatNoPumpHas) {
   deliver_readings(2);
-  lend_controller(3);
+  assign_controller(3);
   deliver_readings(1);
   path.settings.is_reachable = false;
   controller.send_messages(4);
@@ -180,17 +180,17 @@ TEST_F(ReportedCoverageTest, DestroyedNewestPageCountsOnlyTheReadingsThatNoPumpH
   path.settings = {};
   run_for(5min);
   EXPECT_EQ(count_lost_messages(pump), 4U);
-  EXPECT_EQ(count_lost_messages(borrower), 0U);
+  EXPECT_EQ(count_lost_messages(temporary_pump), 0U);
 }
 
-TEST_F(ReportedCoverageTest, HighWaterMarkRaisesNoGapForAFlashFromBeforeALoan) {
+TEST_F(ReportedCoverageTest, HighWaterMarkRaisesNoGapForAFlashFromBeforeAnAssignment) {
   deliver_readings(2);
   const Disk backup = controller.disk;
-  lend_controller(3);
+  assign_controller(3);
   deliver_readings(1);
   restart_with_mark(backup);
   run_for(5min);
-  EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(borrower), 0U);
+  EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(temporary_pump), 0U);
 }
 
 TEST_F(ReportedCoverageTest, CorruptReadingIsMissingUntilAnIntactBackupReturns) {
@@ -216,7 +216,7 @@ TEST_F(ReportedCoverageTest, FormerPumpCountsAReadingThatBecomesCorruptAfterItsE
   controller.send_messages(2);
   path.settings.is_reachable = true;
   run_for(10s);
-  move_controller(borrower);
+  move_controller(temporary_pump);
   run_for(1min);
   corrupt_record_at(kOutboxRegion, list_records(kOutboxRegion, RecordType::kOutboxMessage).at(2));
   path.settings = {};
@@ -240,12 +240,12 @@ TEST_F(ReportedCoverageTest, ReadingsDestroyedBeforeAMoveMayBeAtThePreviousPump)
   controller.send_messages(1);
   const Disk backup = controller.disk;
   deliver_readings(10);
-  move_controller(borrower);
+  move_controller(temporary_pump);
   controller.disk = backup;
   restart_with_mark();
   deliver_readings(1);
   EXPECT_THAT(list_alarms(pump), IsEmpty());
-  EXPECT_THAT(list_alarms(borrower), ElementsAre(CoverageAlarm::kReadingsUnverified));
+  EXPECT_THAT(list_alarms(temporary_pump), ElementsAre(CoverageAlarm::kReadingsUnverified));
 }
 
 TEST_F(ReportedCoverageTest, DestroyedNewestPageWithoutAHighWaterMarkIsUnverified) {

@@ -7,7 +7,7 @@ namespace {
 using testing::ElementsAre;
 
 struct RestoredCommandTest : ValveTest {
-  static constexpr NodeId kBorrowerId{9};
+  static constexpr NodeId kTemporaryPumpId{9};
 
   void assign_pumps(const AssignmentMap& table) {
     last_order = environment.authority.sign_assignments(table, {}).value();
@@ -52,7 +52,7 @@ struct RestoredCommandTest : ValveTest {
 
 TEST_F(RestoredCommandTest, MessageThatHadFailedUnsentIsNotDelivered) {
   const Disk backup = back_up_queued_message();
-  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({{kPumpId, kTemporaryPumpId}});
   ASSERT_EQ(get_command(queued_id).valve_outcome, ValveOutcome::kRefused);
   assign_pumps({});
   restore_pump(backup);
@@ -65,21 +65,21 @@ TEST_F(RestoredCommandTest, MessageThatHadFailedUnsentIsNotDelivered) {
 
 TEST_F(RestoredCommandTest, MessageThatHadFailedUnsentIsNotDeliveredFromARestoredDatabase) {
   const Disk backup = back_up_queued_message();
-  assign_pumps({{kControllerId, kBorrowerId}});
+  assign_pumps({{kControllerId, kTemporaryPumpId}});
   assign_pumps({});
-  assign_pumps({{NodeId{50}, kBorrowerId}});
+  assign_pumps({{NodeId{50}, kTemporaryPumpId}});
   restore_pump({pump.disk.flash, backup.pump_store});
   reconnect_nodes();
   EXPECT_THAT(controller.read_numbers(), ElementsAre());
   expect_unknown_delivery(queued_id);
 }
 
-TEST_F(RestoredCommandTest, MessageSurvivesAnEarlierLoanAndTheLoansOfOtherControllers) {
-  assign_pumps({{kPumpId, kBorrowerId}});
+TEST_F(RestoredCommandTest, MessageSurvivesAnEarlierAssignmentAndTheAssignmentsOfOtherControllers) {
+  assign_pumps({{kPumpId, kTemporaryPumpId}});
   assign_pumps({});
   run_for(3min);
   const Disk backup = back_up_queued_message();
-  assign_pumps({{NodeId{50}, kBorrowerId}});
+  assign_pumps({{NodeId{50}, kTemporaryPumpId}});
   assign_pumps({});
   const std::vector<MemoryFlash> images{backup.flash, pump.disk.flash, MemoryFlash{}};
   const Disk controller_disk = controller.disk;
@@ -94,7 +94,7 @@ TEST_F(RestoredCommandTest, MessageSurvivesAnEarlierLoanAndTheLoansOfOtherContro
 }
 
 TEST_F(RestoredCommandTest, MessageSurvivesLaterRevocations) {
-  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({{kPumpId, kTemporaryPumpId}});
   assign_pumps({});
   const Disk backup = back_up_queued_message();
   for (std::uint32_t id = 100; id < 120; ++id) revoke_node(NodeId{id});
@@ -107,19 +107,19 @@ TEST_F(RestoredCommandTest, MessageSurvivesLaterRevocations) {
 TEST_F(RestoredCommandTest, MessageSurvivesTheTablesThatThePumpSeesAfterTheRestore) {
   restore_pump(back_up_queued_message());
   for (int count = 0; count < 6; ++count) {
-    assign_pumps({{NodeId{50}, kBorrowerId}});
+    assign_pumps({{NodeId{50}, kTemporaryPumpId}});
     assign_pumps({});
   }
   reconnect_nodes();
   EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
 }
 
-TEST_F(RestoredCommandTest, FailedMessageIsNotDeliveredAfterItsLoanHasLeftTheHistory) {
+TEST_F(RestoredCommandTest, FailedMessageIsNotDeliveredAfterItsAssignmentHasLeftTheHistory) {
   const Disk backup = back_up_queued_message();
-  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({{kPumpId, kTemporaryPumpId}});
   ASSERT_EQ(get_command(queued_id).valve_outcome, ValveOutcome::kRefused);
   for (int count = 0; count < 6; ++count) {
-    assign_pumps({{NodeId{50}, kBorrowerId}});
+    assign_pumps({{NodeId{50}, kTemporaryPumpId}});
     assign_pumps({});
   }
   restore_pump(backup);
@@ -129,11 +129,11 @@ TEST_F(RestoredCommandTest, FailedMessageIsNotDeliveredAfterItsLoanHasLeftTheHis
 }
 
 // A limit: the pump gets the same backup and the same table as in the test above.
-TEST_F(RestoredCommandTest, OwedMessageFailsOpenlyIfTheHistoryCannotRuleOutALoan) {
+TEST_F(RestoredCommandTest, OwedMessageFailsOpenlyIfTheHistoryCannotRuleOutAnAssignment) {
   const Disk backup = back_up_queued_message();
-  assign_pumps({{NodeId{51}, kBorrowerId}});
+  assign_pumps({{NodeId{51}, kTemporaryPumpId}});
   for (int count = 0; count < 6; ++count) {
-    assign_pumps({{NodeId{50}, kBorrowerId}});
+    assign_pumps({{NodeId{50}, kTemporaryPumpId}});
     assign_pumps({});
   }
   restore_pump(backup);
@@ -144,10 +144,10 @@ TEST_F(RestoredCommandTest, OwedMessageFailsOpenlyIfTheHistoryCannotRuleOutALoan
 
 TEST_F(RestoredCommandTest, BackupWithoutATableVersionDeliversOnlyIfNoTableHasMovedTheController) {
   const MemoryPumpStore released_store = drop_table_version(back_up_queued_message());
-  assign_pumps({{NodeId{50}, kBorrowerId}});
+  assign_pumps({{NodeId{50}, kTemporaryPumpId}});
   restore_pump({pump.disk.flash, released_store});
   EXPECT_EQ(get_command(queued_id).state, MessageState::kQueued);
-  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({{kPumpId, kTemporaryPumpId}});
   assign_pumps({});
   restore_pump({pump.disk.flash, released_store});
   reconnect_nodes();
@@ -155,8 +155,8 @@ TEST_F(RestoredCommandTest, BackupWithoutATableVersionDeliversOnlyIfNoTableHasMo
   expect_unknown_delivery(queued_id);
 }
 
-TEST_F(RestoredCommandTest, BackupWithoutATableVersionDeliversAfterALoanThatPrecedesIt) {
-  assign_pumps({{kPumpId, kBorrowerId}});
+TEST_F(RestoredCommandTest, BackupWithoutATableVersionDeliversAfterAnAssignmentThatPrecedesIt) {
+  assign_pumps({{kPumpId, kTemporaryPumpId}});
   assign_pumps({});
   run_for(3min);
   const Disk backup = back_up_queued_message();

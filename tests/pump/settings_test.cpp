@@ -112,7 +112,7 @@ TEST_F(SettingsTest, EmptyPumpEvictsNoValueOfTheController) {
   expect_applied(pump, {{"a", 2}, {"b", 1}, {"c", 1}, {"x", 1}});
 }
 
-TEST_F(SettingsTest, SettingsFollowALoanAndItsReturn) {
+TEST_F(SettingsTest, SettingsFollowAnAssignmentAndItsReturn) {
   deliver_changes(pump, {{"a", 1}, {"b", 1}});
   move_controller(*pumps[1]);
   run_for(2min);

@@ -4,7 +4,7 @@
 namespace fieldmesh::test {
 namespace {
 
-constexpr NodeId kBorrowerId{9};
+constexpr NodeId kTemporaryPumpId{9};
 
 struct ValveStateTest : ValveTest {
   void restore_pump(const Disk& backup) {
@@ -19,10 +19,10 @@ struct ValveStateTest : ValveTest {
   }
 };
 
-TEST_F(ValveStateTest, ValveIsUnknownAfterALoanThatAFullDiskHasNotRecorded) {
+TEST_F(ValveStateTest, ValveIsUnknownAfterAnAssignmentThatAFullDiskHasNotRecorded) {
   path.settings.is_reachable = false;
   pump.disk.pump_store.set_disk_full(true);
-  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({{kPumpId, kTemporaryPumpId}});
   assign_pumps({});
   for (int boot_count = 0; boot_count < 2; ++boot_count) {
     run_for(1s);
@@ -31,12 +31,12 @@ TEST_F(ValveStateTest, ValveIsUnknownAfterALoanThatAFullDiskHasNotRecorded) {
   }
 }
 
-TEST_F(ValveStateTest, EndOfAnOpeningIsUnknownAfterALoanThatAFullDiskHasNotRecorded) {
+TEST_F(ValveStateTest, EndOfAnOpeningIsUnknownAfterAnAssignmentThatAFullDiskHasNotRecorded) {
   open_valve(1h);
   run_for(5s);
   path.settings.is_reachable = false;
   pump.disk.pump_store.set_disk_full(true);
-  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({{kPumpId, kTemporaryPumpId}});
   assign_pumps({});
   pump.restart_node();
   const ValveState state = pump.transport->get_valve_state(kControllerId);
@@ -44,12 +44,12 @@ TEST_F(ValveStateTest, EndOfAnOpeningIsUnknownAfterALoanThatAFullDiskHasNotRecor
   EXPECT_FALSE(state.closes_at);
 }
 
-TEST_F(ValveStateTest, EndOfAnOpeningIsUnknownAfterALoan) {
+TEST_F(ValveStateTest, EndOfAnOpeningIsUnknownAfterAnAssignment) {
   open_valve(1h);
   run_for(5s);
   ASSERT_TRUE(pump.transport->get_valve_state(kControllerId).closes_at);
   path.settings.is_reachable = false;
-  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({{kPumpId, kTemporaryPumpId}});
   assign_pumps({});
   for (int boot_count = 0; boot_count < 2; ++boot_count) {
     run_for(1s);
@@ -176,13 +176,13 @@ TEST_F(ValveStateTest, NewSessionShowsAClosedValveWithoutAQuery) {
   EXPECT_EQ(path.count_segments(SegmentType::kDownValve), 0);
 }
 
-TEST_F(ValveStateTest, AuditOfAnEmptyLenderDoesNotProveAClosedValve) {
-  second_pump.emplace(environment, kBorrowerId);
+TEST_F(ValveStateTest, InventoryOfAnEmptyHomePumpDoesNotProveAClosedValve) {
+  second_pump.emplace(environment, kTemporaryPumpId);
   controller.send_messages(1);
   run_for(10s);
-  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({{kPumpId, kTemporaryPumpId}});
   pump.restart_node(Disk{});
-  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({{kPumpId, kTemporaryPumpId}});
   run_for(5min);
   ASSERT_TRUE(pump.disk.pump_store.find_controller(kControllerId));
   path.settings.is_reachable = false;
@@ -204,12 +204,12 @@ TEST_F(ValveStateTest, SteadyReadingsDoNotKeepAClosedValveOpen) {
   EXPECT_EQ(get_position(), ValvePosition::kClosed);
 }
 
-TEST_F(ValveStateTest, ValveIsUnknownFromALostDiskOrALoanUntilTheNextContact) {
+TEST_F(ValveStateTest, ValveIsUnknownFromALostDiskOrAnAssignmentUntilTheNextContact) {
   const Disk backup = pump.disk;
   const std::vector<std::function<void()>> faults{[&] { restore_pump(backup); },
                                                   [this] { pump.restart_node(Disk{}); },
                                                   [this] {
-                                                    assign_pumps({{kPumpId, kBorrowerId}});
+                                                    assign_pumps({{kPumpId, kTemporaryPumpId}});
                                                     assign_pumps({});
                                                   }};
   for (const auto& inject_fault : faults) {
@@ -224,9 +224,9 @@ TEST_F(ValveStateTest, ValveIsUnknownFromALostDiskOrALoanUntilTheNextContact) {
 }
 
 TEST_F(ValveStateTest, StoredOpenIsNotUnknownWhileARefillDelaysItsReport) {
-  second_pump.emplace(environment, kBorrowerId);
+  second_pump.emplace(environment, kTemporaryPumpId);
   for (const AssignmentMap& table :
-       {AssignmentMap{}, AssignmentMap{{kPumpId, kBorrowerId}}, AssignmentMap{}}) {
+       {AssignmentMap{}, AssignmentMap{{kPumpId, kTemporaryPumpId}}, AssignmentMap{}}) {
     assign_pumps(table);
     controller.send_messages(200);
     run_for(3min);

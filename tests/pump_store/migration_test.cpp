@@ -39,7 +39,7 @@ TEST_F(MigrationTest, KeepsTheRowsOfVersion3WhoseTableVersionIsUnknown) {
   EXPECT_EQ(read_integer("PRAGMA user_version"), kSchemaVersion);
   EXPECT_EQ(store->read_inbox(InboxCursor{0}).value().payload[0], 0x2A);
   EXPECT_EQ(store->load_queued_commands().at(0).payload[0], 0x2B);
-  EXPECT_EQ(store->load_borrowed_ids(), std::set{NodeId{5}});
+  EXPECT_EQ(store->load_assigned_ids(), std::set{NodeId{5}});
   EXPECT_EQ(store->load_table_version(), std::nullopt);
   EXPECT_TRUE(store->commit_batch({.table_version = 2}));
   EXPECT_EQ(store->load_table_version(), 2);

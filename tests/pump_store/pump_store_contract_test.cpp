@@ -103,11 +103,11 @@ TYPED_TEST(PumpStoreContract, UpdatesCommandsWithoutReorderingThem) {
   EXPECT_THAT(actual->payload, ElementsAreArray(expected.payload));
 }
 
-TYPED_TEST(PumpStoreContract, ReplacesBorrowedIdsOnlyIfTheBatchHasThem) {
-  ASSERT_TRUE(this->store->commit_batch({.borrowed_ids = std::set{NodeId{1}, NodeId{2}}}));
-  ASSERT_TRUE(this->store->commit_batch({.borrowed_ids = std::set{NodeId{2}, NodeId{3}}}));
+TYPED_TEST(PumpStoreContract, ReplacesAssignedIdsOnlyIfTheBatchHasThem) {
+  ASSERT_TRUE(this->store->commit_batch({.assigned_ids = std::set{NodeId{1}, NodeId{2}}}));
+  ASSERT_TRUE(this->store->commit_batch({.assigned_ids = std::set{NodeId{2}, NodeId{3}}}));
   ASSERT_TRUE(this->store->commit_batch({}));
-  EXPECT_THAT(this->store->load_borrowed_ids(), ElementsAre(NodeId{2}, NodeId{3}));
+  EXPECT_THAT(this->store->load_assigned_ids(), ElementsAre(NodeId{2}, NodeId{3}));
 }
 
 TYPED_TEST(PumpStoreContract, ReplacesTheTableVersionOnlyIfTheBatchHasOne) {

@@ -3,10 +3,10 @@
 #include "core/transport/field_codec.h"
 #include "host/file.h"
 #include "pump/controller_record.h"
+#include "pump_store/stored_coverage.h"
 #include "station/coverage_json.h"
 #include "station/reading_alarms.h"
 #include "support/pump_store_fixture.h"
-#include "pump_store/stored_coverage.h"
 
 namespace fieldmesh::station {
 namespace {

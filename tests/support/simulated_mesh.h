@@ -1,9 +1,9 @@
 // A simulation for tests, built from scenario text.
 #pragma once
 
-#include "support/check_names.h"
 #include "harness/outcome.h"
 #include "harness/sim/simulation.h"
+#include "support/check_names.h"
 
 namespace fieldmesh::harness {
 

@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
 #include "cli/station/station_command.h"
+#include "pump_store/system_wall_clock.h"
 #include "station/coverage_json.h"
 #include "station/recovery_notice.h"
 #include "station/time_text.h"
-#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::station {
 namespace {

@@ -1,8 +1,8 @@
 #include "cli/station/station_command.h"
 #include "cli/terminal.h"
+#include "pump_store/system_wall_clock.h"
 #include "station/pruning.h"
 #include "station/time_text.h"
-#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::station {
 namespace {

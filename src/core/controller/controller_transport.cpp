@@ -98,7 +98,8 @@ void ControllerTransport::apply_assignment() {
       context_.revocations.resolve_pump(context_.identity.get_id(), context_.identity.pump_id);
   standbys_ = resolve_standbys(context_.revocations, context_.identity);
   const AssignmentTableId table = context_.revocations.get_state().assignments.get_table_in_force();
-  // A table that the controller never held may have lent it to a pump that accepted a close.
+  // A table that the controller never held may have temporarily assigned it to a pump that accepted
+  // a close.
   const bool has_missed_table = context_.revocations.may_have_missed_move(
       std::exchange(assignment_table_, table), context_.identity.get_id(),
       context_.identity.pump_id);

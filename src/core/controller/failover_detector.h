@@ -14,7 +14,7 @@ class FailoverDetector {
     std::optional<Instant> unreachable_since;
     /// A handshake, a page or a message waits for its answer.
     bool is_answer_due = false;
-    /// The owner has every settled message.
+    /// The owner has every completed message.
     bool has_caught_up = false;
     bool is_valve_open = false;
     /// RangeSender::get_answer_count()

@@ -144,7 +144,7 @@ void RangeSender::handle_route_restored(Duration outage) {
 
 void RangeSender::handle_state_change() {
   // The pump may have skipped a state that lasted briefly, and then cannot open its segments.
-  if (window_.is_path_settling() && !is_idle() && !std::exchange(is_window_repeated_, true))
+  if (window_.is_path_converging() && !is_idle() && !std::exchange(is_window_repeated_, true))
     restart_window();
   window_.handle_path_change(kRotationRecoveryTime);
   repeat_count_ = 0;

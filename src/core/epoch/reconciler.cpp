@@ -4,7 +4,7 @@ namespace fieldmesh {
 namespace {
 
 /// After a boot, how long other neighbours get to report once the first link is ready.
-constexpr int kSettleReplyTimeouts = 8;
+constexpr int kStabilizationReplyTimeouts = 8;
 /// Bounds the delay that an insider can cause by claiming an epoch that it cannot prove.
 constexpr Duration kMaxReconciliationTime = 20s;
 /// A forged hello can cause an introduction, so a longer order waits for a request.
@@ -105,7 +105,8 @@ Instant Reconciler::run_timers(Instant now) {
 }
 
 void Reconciler::check_reconciliation(Instant now) {
-  const Duration settle_time = kSettleReplyTimeouts * environment_.get_reply_timeout();
+  const Duration stabilization_time =
+      kStabilizationReplyTimeouts * environment_.get_reply_timeout();
   if (reconciliation_limit_ == kNever) {
     if (same_state_.empty()) return;
     reconciliation_limit_ = now + kMaxReconciliationTime;
@@ -114,7 +115,7 @@ void Reconciler::check_reconciliation(Instant now) {
   } else {
     is_reconciled_ = ahead_.empty() || now >= reconciliation_limit_;
   }
-  reconciliation_check_at_ = is_reconciled_ ? kNever : now + settle_time;
+  reconciliation_check_at_ = is_reconciled_ ? kNever : now + stabilization_time;
 }
 
 Burst Reconciler::seal_statuses(Neighbor& neighbor, bool is_query) {

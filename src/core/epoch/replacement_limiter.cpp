@@ -4,7 +4,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::uint8_t kSuspectKeyCount = 8;
-/// Gives a settling time of 24 days.
+/// Gives a stabilization time of 24 days.
 constexpr int kMaxDoublingCount = 20;
 
 }  // namespace
@@ -21,26 +21,26 @@ bool ReplacementLimiter::admit_key(NodeId sender_id, const KeyCommitment& commit
   const int doubling_count = std::max(sender.admitted_count + 1 - kLateKeyQuota, 0);
   if (sender.commitment != commitment) {
     sender.commitment = commitment;
-    sender.settles_at = now + kKeySettlingTime * (1 << doubling_count);
+    sender.stable_at = now + kKeyStabilizationTime * (1 << doubling_count);
     sender.needs_query = true;
-    if (sender.unsettled_count < kSuspectKeyCount) ++sender.unsettled_count;
+    if (sender.unstable_count < kSuspectKeyCount) ++sender.unstable_count;
   }
-  const bool has_settled =
-      now >= sender.settles_at ||
+  const bool is_stable =
+      now >= sender.stable_at ||
       (doubling_count == 0 && std::ranges::count(senders_, commitment, &Sender::commitment) > 1);
-  if (!has_settled) return false;
+  if (!is_stable) return false;
   if (doubling_count < kMaxDoublingCount) ++sender.admitted_count;
   for (Sender& other : senders_) {
     if (other.commitment != commitment) continue;
     other.needs_query = false;
-    other.unsettled_count = 0;
+    other.unstable_count = 0;
   }
   return true;
 }
 
 NodeId ReplacementLimiter::take_due_sender(Instant now) {
   for (Sender& sender : senders_) {
-    if (!sender.needs_query || now < sender.settles_at) continue;
+    if (!sender.needs_query || now < sender.stable_at) continue;
     sender.needs_query = false;
     return sender.id;
   }
@@ -50,14 +50,14 @@ NodeId ReplacementLimiter::take_due_sender(Instant now) {
 Instant ReplacementLimiter::get_deadline() const {
   Instant deadline = kNever;
   for (const Sender& sender : senders_) {
-    if (sender.needs_query) deadline = std::min(deadline, sender.settles_at);
+    if (sender.needs_query) deadline = std::min(deadline, sender.stable_at);
   }
   return deadline;
 }
 
 NodeId ReplacementLimiter::get_suspect() const {
   const Sender* suspect = std::ranges::find_if(senders_, [](const Sender& sender) {
-    return std::max(sender.unsettled_count, sender.admitted_count) >= kSuspectKeyCount;
+    return std::max(sender.unstable_count, sender.admitted_count) >= kSuspectKeyCount;
   });
   return suspect != senders_.end() ? suspect->id : kNoNode;
 }

@@ -113,8 +113,8 @@ class RevocationLog {
   std::optional<StoredOrder> find_assignment_order() const;
   /// Returns the pump of `controller`, whose identity names `provisioned_pump`.
   NodeId resolve_pump(NodeId controller, NodeId provisioned_pump) const;
-  /// True if a table between `previous` and the one in force may have lent `controller` to a pump
-  /// that neither gives it. `provisioned_pump` is kNoNode if it is unknown.
+  /// True if a table between `previous` and the one in force may have temporarily assigned
+  /// `controller` to a pump that neither gives it. `provisioned_pump` is kNoNode if it is unknown.
   bool may_have_missed_move(AssignmentTableId previous, NodeId controller,
                             NodeId provisioned_pump) const;
 

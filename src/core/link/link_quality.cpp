@@ -8,7 +8,7 @@ constexpr unsigned kSuspectFailureCount = 8;
 /// Bounds of the backoff, in fractions of its unit.
 constexpr int kMinRefusalEighths = 16;
 constexpr int kMaxRefusalCount = 20;
-/// An accepted burst cancels this many refusals, so the backoff settles where a relay that stays
+/// An accepted burst cancels this many refusals, so the backoff converges where a relay that stays
 /// full is polled about this often per burst. More polls would congest the control channel.
 constexpr std::uint8_t kRefusalsPerBurst = 2;
 constexpr int kMaxFailureHalves = 16;

@@ -99,7 +99,7 @@ void NeighborMonitor::record_hint(const Neighbor& neighbor) {
 }
 
 Duration NeighborMonitor::get_max_beacon_interval() const {
-  return (environment_.is_low_power() ? kSettledBeaconInterval : kBeaconInterval) +
+  return (environment_.is_low_power() ? kSteadyStateBeaconInterval : kBeaconInterval) +
          links_.scheduler.get_beacon_delay();
 }
 

@@ -162,7 +162,7 @@ void NeighborMonitor::probe_lost_bridge(Instant now) {
     const Neighbor& neighbor = links_.neighbors[index];
     if (neighbor.heard_at < *state_changed_at_ &&
         (!neighbor.is_alive() || now - *state_changed_at_ > 2 * kBeaconInterval ||
-         now - neighbor.heard_at > 2 * kSettledBeaconInterval)) {
+         now - neighbor.heard_at > 2 * kSteadyStateBeaconInterval)) {
       lost.insert(index);
     }
   }

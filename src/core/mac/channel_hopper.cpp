@@ -5,7 +5,7 @@
 namespace fieldmesh::mac {
 namespace {
 
-/// Longer than two beacon intervals and a keepalive interval, each of which renews it.
+/// Longer than two beacon intervals and a keepalive interval, each of which refreshes it.
 constexpr Duration kBothChannelsTime = 100s;
 /// A single exchange is usually a search that has outlasted a long loss burst.
 constexpr Duration kFirstExchangeTime = 3s;

@@ -11,10 +11,10 @@ namespace {
 constexpr Duration kMinBeaconInterval = 2s;
 constexpr int kFirstBeaconReplyTimeouts = 8;
 /// A wake wave lasts one reply timeout longer.
-constexpr int kRenewalReplyTimeouts = 4;
-constexpr int kRenewalBeaconCount = 2;
-/// Leaves room for the beacons of all the neighbours that one beacon has renewed.
-constexpr int kRenewalContentionTimes = 6;
+constexpr int kRouteRefreshReplyTimeouts = 4;
+constexpr int kRouteRefreshBeaconCount = 2;
+/// Leaves room for the beacons of all the neighbours that one beacon has refreshed.
+constexpr int kRouteRefreshContentionTimes = 6;
 /// A relay that suspects ids also drops the packets of honest ones, so it is the last resort.
 constexpr int kSuspectedIdsPenalty = 32 * kUnitCost;
 /// A neighbour that misses them all keeps the advert until it expires, or until it uses the route.
@@ -85,16 +85,18 @@ void Advertiser::announce_withdrawal() {
   trigger_beacon(environment_.get_reply_timeout());
 }
 
-void Advertiser::announce_renewal(Duration delay) {
-  if (!is_renewing() || links_.scheduler.is_dense())
+void Advertiser::announce_route_refresh(Duration delay) {
+  if (!is_refreshing_routes() || links_.scheduler.is_dense())
     return trigger_beacon(environment_.get_reply_timeout());
   // No other node can make up for a lost beacon of the pump.
-  renewal_count_ = (environment_.identity.is_pump() ? 2 : 1) * kRenewalBeaconCount;
-  renewal_at_ = std::min(renewal_at_, environment_.get_time() + delay + draw_renewal_jitter());
+  route_refresh_count_ = (environment_.identity.is_pump() ? 2 : 1) * kRouteRefreshBeaconCount;
+  route_refresh_at_ =
+      std::min(route_refresh_at_, environment_.get_time() + delay + draw_route_refresh_jitter());
 }
 
-Duration Advertiser::draw_renewal_jitter() {
-  return environment_.draw_delay({}, kRenewalContentionTimes * environment_.get_contention_time());
+Duration Advertiser::draw_route_refresh_jitter() {
+  return environment_.draw_delay({},
+                                 kRouteRefreshContentionTimes * environment_.get_contention_time());
 }
 
 void Advertiser::send_probe_beacon() {
@@ -104,8 +106,8 @@ void Advertiser::send_probe_beacon() {
 
 void Advertiser::handle_state_change() {
   const Instant now = environment_.get_time();
-  unsettled_until_ = state_spread_at_ = now + kPartitionDetectionTime;
-  renewal_ends_at_ = now + kRenewalReplyTimeouts * environment_.get_reply_timeout();
+  steady_state_at_ = state_spread_at_ = now + kPartitionDetectionTime;
+  route_refresh_ends_at_ = now + kRouteRefreshReplyTimeouts * environment_.get_reply_timeout();
   if (beacon_interval_ <= kBeaconInterval) return;
   beacon_interval_ = kBeaconInterval;
   beacon_at_ = std::min(
@@ -128,7 +130,8 @@ void Advertiser::send_retraction(NeighborIndex neighbor, NodeId pump_id) {
 }
 
 Instant Advertiser::get_beacon_time() const {
-  return std::max(std::min(beacon_at_, renewal_at_), links_.duty_cycle.get_earliest_beacon_time());
+  return std::max(std::min(beacon_at_, route_refresh_at_),
+                  links_.duty_cycle.get_earliest_beacon_time());
 }
 
 Instant Advertiser::get_transmit_deadline() const {
@@ -161,7 +164,7 @@ void Advertiser::transmit_beacon(Instant now) {
       .density = links_.scheduler.get_reported_density(),
       .live_neighbors = links_.neighbors.build_filter(),
       .adverts = has_key && is_enabled_ ? select_adverts(now) : RouteAdverts{},
-      .is_renewal = is_renewing() && now < beacon_at_};
+      .is_route_refresh = is_refreshing_routes() && now < beacon_at_};
   links_.duty_cycle.set_advertised_load(beacon.load);
   for (const RouteAdvert& advert : beacon.adverts) {
     Route& route = *table_.find_route(advert.pump_id);
@@ -174,7 +177,7 @@ void Advertiser::transmit_beacon(Instant now) {
     // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.
     if (route.is_reachable() && route.cost > 0) links_.neighbors[route.next_hop].used_at = now;
   }
-  if (beacon.is_renewal) {
+  if (beacon.is_route_refresh) {
     next_broadcast_mode_ = BroadcastMode::kAwake;
   } else {
     trigger_budget_.consume_token(now);
@@ -192,10 +195,10 @@ void Advertiser::transmit_beacon(Instant now) {
       std::exchange(next_broadcast_mode_, BroadcastMode::kAllInPhase));
 }
 
-bool Advertiser::is_settled(Instant now) const {
+bool Advertiser::is_steady_state(Instant now) const {
   // A route that is lost without a withdrawal may lead into another partition.
   const Route& home = table_.get_routes()[0];
-  if (now < unsettled_until_ || !links_.keys.has_key() ||
+  if (now < steady_state_at_ || !links_.keys.has_key() ||
       !(home.is_reachable() || home.is_withdrawn()))
     return false;
   const NeighborSet sessions = links_.neighbors.get_sessions();
@@ -210,15 +213,16 @@ bool Advertiser::is_settled(Instant now) const {
 }
 
 void Advertiser::schedule_beacon(Instant now) {
-  if (now >= renewal_at_)
-    renewal_at_ = --renewal_count_ > 0 && is_renewing()
-                      ? now + environment_.get_reply_timeout() / 4 + draw_renewal_jitter()
-                      : kNever;
+  if (now >= route_refresh_at_)
+    route_refresh_at_ =
+        --route_refresh_count_ > 0 && is_refreshing_routes()
+            ? now + environment_.get_reply_timeout() / 4 + draw_route_refresh_jitter()
+            : kNever;
   if (now < beacon_at_) return;
   // Beacons are free for a receiver that is always on.
   const bool saves_charge = environment_.is_low_power() && !environment_.identity.is_pump();
   const Duration max_interval =
-      saves_charge && is_settled(now) ? kSettledBeaconInterval : kBeaconInterval;
+      saves_charge && is_steady_state(now) ? kSteadyStateBeaconInterval : kBeaconInterval;
   const Duration interval =
       std::min(beacon_interval_, max_interval) + links_.scheduler.get_beacon_delay();
   beacon_at_ = now + environment_.draw_delay(interval * 3 / 4, interval * 5 / 4);

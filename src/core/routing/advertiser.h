@@ -25,9 +25,9 @@ class Advertiser final : public FrameSource {
   void send_probe_beacon();
   void handle_state_change();
   /// True while the neighbours are still awake from the rotation.
-  bool is_renewing() const { return environment_.get_time() < renewal_ends_at_; }
+  bool is_refreshing_routes() const { return environment_.get_time() < route_refresh_ends_at_; }
   /// During that time, sends beacons with short strobes from `delay` on. Afterwards, triggers one.
-  void announce_renewal(Duration delay);
+  void announce_route_refresh(Duration delay);
   void send_update(NeighborIndex neighbor);
   /// Sends the update that a route request asks for, which a congested channel does not defer.
   void send_answer(NeighborIndex neighbor);
@@ -48,12 +48,12 @@ class Advertiser final : public FrameSource {
 
   /// Adds nothing for a route that is out of scope, once it has been retracted.
   void add_advert(Route& route, RouteAdverts& adverts, Instant now) const;
-  Duration draw_renewal_jitter();
+  Duration draw_route_refresh_jitter();
   Instant get_beacon_time() const;
   void transmit_beacon(Instant now);
   void transmit_update(Neighbor& neighbor);
   /// False if the node may border a partition, or lacks a key or a route.
-  bool is_settled(Instant now) const;
+  bool is_steady_state(Instant now) const;
   void schedule_beacon(Instant now);
   /// Returns the routes in use, the changed ones and, in turn, as many others as fit in one frame.
   RouteAdverts select_adverts(Instant now);
@@ -61,8 +61,8 @@ class Advertiser final : public FrameSource {
   bool is_enabled_ = false;
   BroadcastMode next_broadcast_mode_ = BroadcastMode::kAllInPhase;
   Instant beacon_at_;
-  /// Renewals leave the Trickle timer alone, which they would synchronize.
-  Instant renewal_at_ = kNever;
+  /// Route refreshes leave the Trickle timer alone, which they would synchronize.
+  Instant route_refresh_at_ = kNever;
   NeighborSchedule updates_;
   Environment& environment_;
   Links& links_;
@@ -70,11 +70,11 @@ class Advertiser final : public FrameSource {
   RouteTable& table_;
   Duration beacon_interval_;
   /// After a boot, weak links and short routes take several beacons to find.
-  Instant unsettled_until_{kPartitionDetectionTime / 2};
+  Instant steady_state_at_{kPartitionDetectionTime / 2};
   /// A neighbour that has been heard since then has had time to receive the current state.
   Instant state_spread_at_{};
-  Instant renewal_ends_at_{};
-  int renewal_count_ = 0;
+  Instant route_refresh_ends_at_{};
+  int route_refresh_count_ = 0;
   /// The neighbours whose pending update answers a route request.
   NeighborSet requesters_;
   std::size_t next_route_index_ = 0;

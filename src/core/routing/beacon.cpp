@@ -3,7 +3,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr unsigned kRenewalFlag = 0x80;
+constexpr unsigned kRouteRefreshFlag = 0x80;
 
 Tag compute_tag(Crypto& crypto, const EpochKey& key, ByteView unsigned_frame) {
   return take_prefix<Tag>(
@@ -19,8 +19,8 @@ FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key,
   writer.write_u32(beacon.boot_id)
       .write_u32(beacon.counter)
       .write_u24(to_underlying(beacon.epoch))
-      .write_u8(
-          static_cast<std::uint8_t>((beacon.is_renewal ? kRenewalFlag : 0) | beacon.session_count))
+      .write_u8(static_cast<std::uint8_t>((beacon.is_route_refresh ? kRouteRefreshFlag : 0) |
+                                          beacon.session_count))
       .write_u8(beacon.load.level)
       .write_u8(beacon.load.drain_cost)
       .write_u8(beacon.density)
@@ -43,8 +43,8 @@ std::optional<Beacon> parse_beacon(const Frame& frame) {
   const auto adverts = parse_route_adverts(reader.read_remaining());
   if (!reader.is_valid() || !adverts) return std::nullopt;
   beacon.adverts = *adverts;
-  beacon.is_renewal = beacon.session_count >= kRenewalFlag;
-  beacon.session_count %= kRenewalFlag;
+  beacon.is_route_refresh = beacon.session_count >= kRouteRefreshFlag;
+  beacon.session_count %= kRouteRefreshFlag;
   return beacon;
 }
 

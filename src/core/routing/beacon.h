@@ -17,7 +17,7 @@ struct Beacon {
   NeighborFilter live_neighbors;
   RouteAdverts adverts;
   /// For neighbours that are awake. It does not show the sender's sample phase.
-  bool is_renewal = false;
+  bool is_route_refresh = false;
 };
 
 /// The tag is a PRF under the epoch key, which needs no nonce.

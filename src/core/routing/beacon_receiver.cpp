@@ -27,11 +27,11 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   record_exclusion(*beacon, is_authentic, received.received_at);
   links_.scheduler.record_beacon(frame.header.source, beacon->density, is_authentic, received);
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
-  if (beacon->is_renewal) {
+  if (beacon->is_route_refresh) {
     if (sender == nullptr) return;
     if (is_authentic && is_fresh_beacon(*sender, *beacon))
       links_.cipher.record_proven_key(*sender, frame.header.key_id);
-    handle_renewal(*sender, *beacon, is_authentic);
+    handle_route_refresh(*sender, *beacon, is_authentic);
     return;
   }
   report_candidate({frame.header.source, received.snr_db, received.received_at}, sender, *beacon,
@@ -56,7 +56,7 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   // Calls to a neighbour with another key would otherwise get longer as its phase gets older.
   if (!sender->sampled_at ||
       (is_fresh && compare_epoch(*beacon) != 0 &&
-       received.received_at - *sender->sampled_at > kSettledBeaconInterval * 3 / 2)) {
+       received.received_at - *sender->sampled_at > kSteadyStateBeaconInterval * 3 / 2)) {
     sender->sampled_at = received.received_at;
   }
 
@@ -92,7 +92,8 @@ bool BeaconReceiver::is_lost_link_useful(const Neighbor& sender, const Beacon& b
   return !sender.is_alive() && router_.is_improved_by(beacon.adverts, sender.quality.get_signal());
 }
 
-void BeaconReceiver::handle_renewal(Neighbor& sender, const Beacon& beacon, bool is_authentic) {
+void BeaconReceiver::handle_route_refresh(Neighbor& sender, const Beacon& beacon,
+                                          bool is_authentic) {
   if (is_authentic && is_fresh_beacon(sender, beacon)) return accept_beacon(sender, beacon);
   if (compare_epoch(beacon) > 0) monitor_.report_evidence(sender, Evidence::kNewerState);
 }

@@ -40,7 +40,7 @@ class BeaconReceiver {
   bool is_selected_responder(const Beacon& beacon, LinkDemand demand, std::int8_t snr_db);
   /// Compares the epoch of `beacon` with that of the adopted key, if there is one.
   std::partial_ordering compare_epoch(const Beacon& beacon) const;
-  void handle_renewal(Neighbor& sender, const Beacon& beacon, bool is_authentic);
+  void handle_route_refresh(Neighbor& sender, const Beacon& beacon, bool is_authentic);
   void accept_beacon(Neighbor& sender, const Beacon& beacon);
 
   Environment& environment_;

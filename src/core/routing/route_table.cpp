@@ -88,10 +88,10 @@ void RouteTable::select_next_hop(Route& route) {
   }
   // A route of an earlier epoch may be a revoked node's invention, however cheap it is.
   const Epoch next_epoch{to_underlying(route.distance.get_epoch()) + 1};
-  const NeighborSet renewed = find_advertisers(route, get_first_sequence(next_epoch));
-  if (const auto index = find_cheapest(route, renewed);
+  const NeighborSet refreshed = find_advertisers(route, get_first_sequence(next_epoch));
+  if (const auto index = find_cheapest(route, refreshed);
       index && link_costs_[*index] < kWeakLinkCost)
-    candidates = renewed;
+    candidates = refreshed;
   const auto cheapest = find_cheapest(route, candidates);
   if (!cheapest) {
     route.cost = kInfiniteCost;

@@ -14,7 +14,7 @@ constexpr Cost kMarginalCost = 64 * kUnitCost;
 /// With the kReachabilityTimeout of the queries, a cycle of next hops ends within 30 s.
 constexpr Duration kNextHopSilenceTimeout = 17s;
 /// Without a restart nearby there is no cycle, and only a missed beacon causes a query.
-constexpr Duration kMissedBeaconTimeout = kSettledBeaconInterval * 5 / 4 + 1s;
+constexpr Duration kMissedBeaconTimeout = kSteadyStateBeaconInterval * 5 / 4 + 1s;
 /// Finds the next hops that were already silent when they were selected.
 constexpr Duration kMaxVerificationInterval = 8s;
 
@@ -312,7 +312,7 @@ void Router::update_route(Route& route) {
     notify_requesters(route);
   }
   schedule_starvation_request(route, was_reachable);
-  announce_renewal(route);
+  announce_route_refresh(route);
   announce_change(route);
 }
 
@@ -337,15 +337,16 @@ void Router::announce_shortcut(const Route& route) {
   }
 }
 
-void Router::announce_renewal(const Route& route) {
+void Router::announce_route_refresh(const Route& route) {
   if (!is_active(route) || !route.is_reachable()) return;
   const int rise = route.cost - route.advertised_cost;
-  const bool is_correction = advertiser_.is_renewing() && rise <= -kUnitCost / 2;
+  const bool is_correction = advertiser_.is_refreshing_routes() && rise <= -kUnitCost / 2;
   if (route.distance.get_epoch() == route.advertised_epoch && !is_correction) return;
   // A small rise usually means that the best neighbour's advert has yet to arrive. A large one
   // means that the old route was false. A pump lets the key go ahead.
   const bool should_wait = is_own(route) || (rise >= kUnitCost / 2 && rise <= kSwitchThreshold);
-  advertiser_.announce_renewal(should_wait ? environment_.get_reply_timeout() / 2 : Duration{});
+  advertiser_.announce_route_refresh(should_wait ? environment_.get_reply_timeout() / 2
+                                                 : Duration{});
 }
 
 void Router::announce_change(const Route& route) {
@@ -379,7 +380,7 @@ void Router::verify_next_hops(Instant now, bool queries_all) {
   verify_at_ = now + kMaxVerificationInterval;
   // The queries would add to the contention that delays the beacons.
   const Duration contention_delay = 4 * links_.scheduler.get_beacon_delay();
-  const bool is_settled = environment_.is_low_power() && !links_.restart_watch.is_active(now);
+  const bool is_steady_state = environment_.is_low_power() && !links_.restart_watch.is_active(now);
   for (const Route& route : table_.get_routes()) {
     if (!route.is_reachable() || is_own(route)) continue;
     const NeighborIndex index = route.next_hop;
@@ -387,7 +388,7 @@ void Router::verify_next_hops(Instant now, bool queries_all) {
     const Neighbor& neighbor = links_.neighbors[index];
     Instant deadline =
         neighbor.heard_at + contention_delay +
-        (is_settled && !neighbor.is_pump ? kMissedBeaconTimeout : kNextHopSilenceTimeout);
+        (is_steady_state && !neighbor.is_pump ? kMissedBeaconTimeout : kNextHopSilenceTimeout);
     if (now >= deadline)
       deadline = std::max(deadline, monitor_.verify_link(index)) + kReachabilityTimeout;
     if (now < deadline) {
@@ -424,7 +425,7 @@ void Router::advance_sequence(Instant now) {
   if (get_epoch(sequence) <= revocations_.get_state().epoch) own.distance = {sequence, 0};
   own.requested_sequence = {};
   notify_requesters(own);
-  announce_renewal(own);
+  announce_route_refresh(own);
   advanced_at_ = now;
   advance_at_ = now + kSequenceRefreshInterval;
 }

@@ -94,7 +94,7 @@ class Router final : public FrameSource {
   /// Sends updates to the neighbours whose routes still cross a marginal link.
   void announce_shortcut(const Route& route);
   /// Passes on the flood with which a pump replaces the routes of earlier epochs.
-  void announce_renewal(const Route& route);
+  void announce_route_refresh(const Route& route);
   void announce_change(const Route& route);
   void notify_requesters(Route& route);
   void schedule_request(const Route& route, Instant deadline);

@@ -46,7 +46,7 @@ bool is_type_byte(std::uint8_t byte) {
 }
 
 constexpr std::uint32_t kMarkerNumberCount = 1U << 22U;
-/// A settled marker stays valid with this many corrupt bits in its number.
+/// A completed marker stays valid with this many corrupt bits in its number.
 constexpr int kMaxMarkerErrorCount = 2;
 constexpr std::size_t kMinMarkedRecordBytes = get_record_bytes(0) + kCommitMarkerBytes;
 

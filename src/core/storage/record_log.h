@@ -71,7 +71,7 @@ enum class RecordType : std::uint8_t {
   kOrderHead = 3,
   kOrderChunk = 4,
   kOutboxMessage = 5,
-  kOutboxSettlement = 6,
+  kOutboxCompletion = 6,
   kInboxMessage = 7,
   kInboxCheckpoint = 8,
   kInboxRelativeMessage = 9,

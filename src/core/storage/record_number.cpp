@@ -16,7 +16,7 @@ std::optional<std::uint64_t> get_number(const Record& record) {
     case RecordType::kOutboxMessage:
       reader.read_u64();  // The stream.
       return reader.read_u32();
-    case RecordType::kOutboxSettlement:
+    case RecordType::kOutboxCompletion:
       return reader.read_u32();
     case RecordType::kInboxMessage:
     case RecordType::kInboxTaggedMessage:
@@ -44,9 +44,9 @@ std::optional<std::uint64_t> find_number(Flash& flash, std::size_t page_index,
 
 std::optional<std::uint64_t> find_first_number(Flash& flash, std::size_t page_index,
                                                std::size_t logical_page) {
-  // A settlement has the number of an earlier message, so discarded messages can be above it.
+  // A completion has the number of an earlier message, so discarded messages can be above it.
   const auto is_lower_bound = [](RecordType type, std::uint64_t /*number*/) {
-    return type != RecordType::kOutboxSettlement;
+    return type != RecordType::kOutboxCompletion;
   };
   return find_number(flash, page_index, logical_page, is_lower_bound);
 }

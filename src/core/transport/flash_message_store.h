@@ -37,8 +37,8 @@ class FlashMessageStore final : public MessageStore {
   OutboxRun find_outbox_run(SequenceNumber begin, SequenceNumber limit) const override {
     return outbox_.find_run(begin, limit);
   }
-  bool settle_outbox(MessageState state) override {
-    return wipe_failed_appends() && outbox_.settle_message(state);
+  bool complete_outbox(MessageState state) override {
+    return wipe_failed_appends() && outbox_.complete_message(state);
   }
 
   const InboxMarks& get_inbox_marks() const override { return inbox_.get_checkpoint().marks; }

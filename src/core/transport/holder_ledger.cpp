@@ -152,7 +152,7 @@ void HolderLedger::evict_oldest_entries() {
   if (entries_[0].holder != Holder{} && entries_[1].begin > store_.get_outbox_range().oldest) {
     SpilledEntries spilled{std::span(entries_).first(SpilledEntries::capacity())};
     spilled[spilled.size() - 1].holder = {};
-    // A full outbox gains space only by settlements, which wait for this ledger. So a failure drops
+    // A full outbox gains space only by completions, which wait for this ledger. So a failure drops
     // the entry.
     if (const auto record = encode_record(spilled);
         record && store_.append_spilled_ledger(*record)) {

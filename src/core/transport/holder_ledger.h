@@ -23,9 +23,9 @@ class Holder {
   std::uint32_t bits_ = 0;
 };
 
-/// It outlives the messages, so that a pump can tell its own losses from loans. A change takes
-/// effect at once, and is durable after save_changes(). If its record is full, the oldest
-/// entries are dropped, or spilled to the outbox if that still has their messages.
+/// It outlives the messages, so that a pump can tell its own losses from temporary assignments. A
+/// change takes effect at once, and is durable after save_changes(). If its record is full, the
+/// oldest entries are dropped, or spilled to the outbox if that still has their messages.
 class HolderLedger {
  public:
   struct Interval {

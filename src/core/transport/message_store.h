@@ -16,8 +16,8 @@ namespace fieldmesh {
 /// Outbox sequence numbers are consecutive and continue across boots, whatever the stream.
 /// oldest <= first_queued <= end.
 struct OutboxRange {
-  SequenceNumber oldest{};        // Settled messages are kept, to refill a pump that lost its disk.
-  SequenceNumber first_queued{};  // Every earlier message is settled.
+  SequenceNumber oldest{};  // Completed messages are kept, to refill a pump that lost its disk.
+  SequenceNumber first_queued{};  // Every earlier message is completed.
   SequenceNumber end{};           // The sequence number of the next appended message.
 };
 
@@ -88,7 +88,7 @@ class MessageStore {
   virtual OutboxRange get_outbox_range() const = 0;
   /// The share of the outbox that queued messages take. Does not read flash.
   virtual std::uint8_t get_outbox_percent() const = 0;
-  /// Appends the message {stream, get_outbox_range().end}. It may evict the oldest settled
+  /// Appends the message {stream, get_outbox_range().end}. It may evict the oldest completed
   /// messages, never a queued one or its predecessor. The error is kOutboxFull, kStorageFailure, or
   /// kOutcomeUnknown if the next boot may find the message.
   [[nodiscard]] virtual tl::expected<MessageId, SendError> append_outbox(StreamId stream,
@@ -100,9 +100,9 @@ class MessageStore {
   /// Returns the run from `begin` on, up to `limit`. Requires begin < limit <= the log's end.
   virtual OutboxRun find_outbox_run(SequenceNumber begin, SequenceNumber limit) const = 0;
   /// Gives the first queued message its final `state`, even when the outbox is full. kFailed for a
-  /// corrupt message also settles the corrupt ones after it. After a failure, the next boot may
-  /// find the message settled.
-  [[nodiscard]] virtual bool settle_outbox(MessageState state) = 0;
+  /// corrupt message also completes the corrupt ones after it. After a failure, the next boot may
+  /// find the message completed.
+  [[nodiscard]] virtual bool complete_outbox(MessageState state) = 0;
 
   virtual const InboxMarks& get_inbox_marks() const = 0;
   [[nodiscard]] virtual bool save_inbox_marks(const InboxMarks& marks) = 0;

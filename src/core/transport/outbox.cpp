@@ -20,7 +20,7 @@ Outbox::Outbox(const TransportContext& context, MessageStore& store)
       boot_id_(get_series_tag(stream_)),
       end_at_boot_(store.get_outbox_range().end),
       ledger_(store, context.revocations, context.identity.pump_id) {
-  std::ignore = ledger_.save_changes();  // The first settlement tries again.
+  std::ignore = ledger_.save_changes();  // The first completion tries again.
 }
 
 tl::expected<MessageId, SendError> Outbox::append_message(MessageKind kind, ByteView payload) {
@@ -88,8 +88,8 @@ InventoryPage Outbox::list_page(NodeId pump_id, SequenceNumber begin,
 
 InventoryEntry Outbox::make_entry(NodeId pump_id, SequenceNumber begin) const {
   const OutboxRange range = get_range();
-  const bool is_settled = begin < range.first_queued;
-  const SequenceNumber limit = is_settled ? range.first_queued : range.end;
+  const bool is_completed = begin < range.first_queued;
+  const SequenceNumber limit = is_completed ? range.first_queued : range.end;
   const auto holder = ledger_.empty() ? HolderLedger::Interval{get_pump_id(), kNoEnd}
                                       : ledger_.find_interval(begin);
   const OutboxRun run = begin < limit ? store_.find_outbox_run(begin, std::min(limit, holder.end))
@@ -102,14 +102,14 @@ InventoryEntry Outbox::make_entry(NodeId pump_id, SequenceNumber begin) const {
   const bool is_standby = pump_id == standby_id_;
   if (run.stream == kUnknownStream) {
     // They were in flight to the previous pump, which may have stored them.
-    if (!is_settled && holder.end == kNoEnd && holder.pump_id != get_pump_id() &&
+    if (!is_completed && holder.end == kNoEnd && holder.pump_id != get_pump_id() &&
         !holder.is_standby)
       entry.holder = kNoNode;
     return entry;
   }
-  entry.is_queued = !is_settled && (pump_id == get_pump_id() || is_standby);
+  entry.is_queued = !is_completed && (pump_id == get_pump_id() || is_standby);
   // The controller may move again, so a former pump gets no prediction.
-  if (!is_settled) {
+  if (!is_completed) {
     entry.holder = entry.is_queued ? pump_id : kNoNode;
     entry.is_standby = is_standby;
   }
@@ -122,11 +122,11 @@ bool Outbox::apply_request(NodeId pump_id, const RangeRequest& request) {
   const MessageId position = request.position;
   const SequenceNumber first_queued = get_range().first_queued;
   if (pump_id == standby_id_ && position.sequence >= first_queued) {
-    // It takes no settled message from its holder, because only the owner may do that.
+    // It takes no completed message from its holder, because only the owner may do that.
     ledger_.assign_range(std::max(request.begin, first_queued),
                          request.end > first_queued ? kNoEnd : request.end,
                          Holder(pump_id, /*is_standby=*/true));
-    return settle_messages(pump_id, request);
+    return complete_messages(pump_id, request);
   }
   if (pump_id != get_pump_id()) return true;  // A former pump gets only its own messages.
   pump_position_ = position.sequence;
@@ -138,10 +138,10 @@ bool Outbox::apply_request(NodeId pump_id, const RangeRequest& request) {
   ledger_.assign_range(request.begin,
                        position.sequence >= first_queued ? request.end : position.sequence,
                        Holder(pump_id));
-  return settle_messages(pump_id, request);
+  return complete_messages(pump_id, request);
 }
 
-bool Outbox::settle_messages(NodeId pump_id, const RangeRequest& request) {
+bool Outbox::complete_messages(NodeId pump_id, const RangeRequest& request) {
   const MessageId position = request.position;
   const bool is_ledger_saved = ledger_.save_changes();
   const MessageState state =
@@ -153,7 +153,7 @@ bool Outbox::settle_messages(NodeId pump_id, const RangeRequest& request) {
     const bool is_acknowledged = message && message->id.sequence >= request.begin &&
                                  is_same_series(message->id.stream, position.stream);
     if (!is_ledger_saved || (message && !is_acknowledged) ||
-        !settle_message(pump_id, message, message ? state : MessageState::kFailed)) {
+        !complete_message(pump_id, message, message ? state : MessageState::kFailed)) {
       return false;
     }
   }
@@ -168,17 +168,17 @@ void Outbox::rewind_pump(NodeId pump_id, SequenceNumber sequence, bool is_rollba
 
 void Outbox::fail_queued_messages() {
   while (get_queued_count() > 0) {
-    if (!settle_message(get_pump_id(), store_.read_outbox(get_range().first_queued),
-                        MessageState::kFailed))
+    if (!complete_message(get_pump_id(), store_.read_outbox(get_range().first_queued),
+                          MessageState::kFailed))
       return;
   }
 }
 
-bool Outbox::settle_message(NodeId pump_id, const std::optional<OutboxMessage>& message,
-                            MessageState state) {
-  if (!store_.settle_outbox(state)) return false;
+bool Outbox::complete_message(NodeId pump_id, const std::optional<OutboxMessage>& message,
+                              MessageState state) {
+  if (!store_.complete_outbox(state)) return false;
   if (message && message->kind == MessageKind::kApplication)
-    context_.observer.on_message_settled(pump_id, message->id, state);
+    context_.observer.on_message_completed(pump_id, message->id, state);
   return true;
 }
 

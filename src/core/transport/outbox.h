@@ -69,7 +69,7 @@ class Outbox {
   /// on this disk. Empty if that pump has opened `command_stream` since the last move, or if the
   /// history may lack it.
   std::optional<std::uint32_t> find_departure_bits(StreamId command_stream) const;
-  /// Must succeed before the current pump settles a message or replaces `command_stream`. It also
+  /// Must succeed before the current pump completes a message or replaces `command_stream`. It also
   /// records a first pump, so that a new identity file with another pump counts as a move.
   [[nodiscard]] bool record_pump(StreamId command_stream);
 
@@ -82,11 +82,11 @@ class Outbox {
   TimeAnchor get_message_time(MessageId id) const;
   /// Expands the send time of `id` from an anchor in its stream. May read every record.
   std::optional<TimeAnchor> expand_message_time(MessageId id) const;
-  /// Settles the queued messages before the position of `request`, which `pump_id` has made.
-  [[nodiscard]] bool settle_messages(NodeId pump_id, const RangeRequest& request);
+  /// Completes the queued messages before the position of `request`, which `pump_id` has made.
+  [[nodiscard]] bool complete_messages(NodeId pump_id, const RangeRequest& request);
   /// Gives the first queued message, which is `message` or is corrupt, its final `state`.
-  [[nodiscard]] bool settle_message(NodeId pump_id, const std::optional<OutboxMessage>& message,
-                                    MessageState state);
+  [[nodiscard]] bool complete_message(NodeId pump_id, const std::optional<OutboxMessage>& message,
+                                      MessageState state);
 
   const TransportContext& context_;
   MessageStore& store_;

@@ -8,7 +8,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::size_t kSparePageCount = 1;
-/// Messages leave this free for settlement records. One is smaller than any message, so settling
+/// Messages leave this free for completion records. One is smaller than any message, so completing
 /// the messages of the oldest page always takes less space than it frees.
 constexpr std::size_t kReservedPageCount = 1;
 static_assert(kOutboxRegion.page_count - kReservedPageCount - 1 >=
@@ -21,7 +21,7 @@ constexpr std::uint8_t kHasSendTime = 0x80;
 constexpr std::uint8_t kHasTimeAnchor = 0x40;
 constexpr std::uint8_t kKindCount = 4;
 
-struct Settlement {
+struct Completion {
   SequenceNumber sequence;
   MessageState state;
 };
@@ -33,15 +33,15 @@ constexpr std::uint8_t encode_marker_status(MessageState state) {
   return static_cast<std::uint8_t>(~bits << 4U | bits);
 }
 
-Record encode_settlement(const Settlement& settlement) {
-  Record record{.type = RecordType::kOutboxSettlement};
+Record encode_completion(const Completion& completion) {
+  Record record{.type = RecordType::kOutboxCompletion};
   Writer writer(record.payload);
-  writer.write_u32(to_underlying(settlement.sequence)).write_u8(to_underlying(settlement.state));
+  writer.write_u32(to_underlying(completion.sequence)).write_u8(to_underlying(completion.state));
   writer.write_bytes(Bytes<5>{});  // Unused.
   return record;
 }
 
-Settlement decode_settlement(const Record& record) {
+Completion decode_completion(const Record& record) {
   Reader reader(record.payload);
   const SequenceNumber sequence{reader.read_u32()};
   const MessageState state{reader.read_u8()};
@@ -106,7 +106,7 @@ OutboxLog::OutboxLog(Flash& flash)
                               kMaxMessageCount};
   range_.oldest = std::clamp(oldest.value_or(range_.end), lowest, range_.end);
   range_.first_queued = std::clamp(range_.first_queued, range_.oldest, range_.end);
-  evict_settled_pages();
+  evict_completed_pages();
 }
 
 void OutboxLog::skip_to_sequence(SequenceNumber end) {
@@ -170,7 +170,7 @@ bool OutboxLog::has_request_tag(RequestTag tag, ReportTagParser parse_tag) const
   return false;
 }
 
-bool OutboxLog::settle_message(MessageState state) {
+bool OutboxLog::complete_message(MessageState state) {
   assert(range_.first_queued < range_.end);
   SequenceNumber sequence = range_.first_queued;
   const auto message_record = find_message_record(sequence);
@@ -179,9 +179,9 @@ bool OutboxLog::settle_message(MessageState state) {
     sequence = SequenceNumber{to_underlying(gap_.end) - 1};
   if (message_record &&
       log_.read_marker_status(*message_record, to_underlying(sequence)) == kInitialMarkerStatus) {
-    return settle_in_marker(*message_record, state);
+    return complete_in_marker(*message_record, state);
   }
-  Record record = encode_settlement({sequence, state});
+  Record record = encode_completion({sequence, state});
   return append_record(record).has_value();
 }
 
@@ -205,12 +205,12 @@ bool OutboxLog::has_unreserved_space(std::size_t payload_bytes) const {
   return log_.get_free_page_count() >= kReservedPageCount + (opens_page ? 1 : 0);
 }
 
-bool OutboxLog::settle_in_marker(const Record& record, MessageState state) {
+bool OutboxLog::complete_in_marker(const Record& record, MessageState state) {
   if (!log_.write_marker_status(record, to_underlying(range_.first_queued),
                                 encode_marker_status(state)))
     return false;
   range_.first_queued = range_.first_queued + 1;
-  evict_settled_pages();
+  evict_completed_pages();
   return true;
 }
 
@@ -221,7 +221,7 @@ tl::expected<LogPosition, LogError> OutboxLog::append_record(
     record.position = *position;
     index_record(record);
   }
-  evict_settled_pages();  // A failed append can have opened a page too.
+  evict_completed_pages();  // A failed append can have opened a page too.
   return position;
 }
 
@@ -231,9 +231,9 @@ void OutboxLog::index_record(const Record& record) {
     range_.end = message->id.sequence + 1;
     if (read_marker_state(record, message->id.sequence) != MessageState::kQueued)
       range_.first_queued = range_.end;
-  } else if (record.type == RecordType::kOutboxSettlement) {
-    settlement_end_ = decode_settlement(record).sequence + 1;
-    range_.first_queued = std::max(range_.first_queued, settlement_end_);
+  } else if (record.type == RecordType::kOutboxCompletion) {
+    completion_end_ = decode_completion(record).sequence + 1;
+    range_.first_queued = std::max(range_.first_queued, completion_end_);
     range_.end = std::max(range_.end, range_.first_queued);
   } else if (record.type == RecordType::kSpilledLedger) {
     spilled_position_ = record.position;
@@ -242,7 +242,7 @@ void OutboxLog::index_record(const Record& record) {
 }
 
 void OutboxLog::update_summary() {
-  summaries_[last_indexed_page_ % summaries_.size()] = {settlement_end_, range_.end};
+  summaries_[last_indexed_page_ % summaries_.size()] = {completion_end_, range_.end};
 }
 
 std::optional<Record> OutboxLog::find_message_record(SequenceNumber sequence) const {
@@ -273,12 +273,13 @@ MessageState OutboxLog::read_marker_state(const Record& record, SequenceNumber s
   return MessageState::kQueued;
 }
 
-void OutboxLog::evict_settled_pages() {
+void OutboxLog::evict_completed_pages() {
   while (log_.get_free_page_count() <= kReservedPageCount) {
     const std::uint32_t page = std::min(get_page(log_.get_begin()), last_indexed_page_);
     const SequenceNumber page_end = summaries_[page % summaries_.size()].end;
     if (page_end > range_.first_queued) return;
-    // After a restart, the last settled message proves that the queued ones follow the pump's last.
+    // After a restart, the last completed message proves that the queued ones follow the pump's
+    // last.
     if (page_end == range_.first_queued && range_.oldest < page_end && page_end < range_.end)
       return;
     range_.oldest = std::max(range_.oldest, page_end);
@@ -308,13 +309,13 @@ SequenceNumber OutboxLog::find_summary_value(SequenceNumber PageSummary::*field,
 }
 
 MessageState OutboxLog::read_final_state(const Record& record, SequenceNumber sequence) const {
-  for (auto later = seek_page(&PageSummary::settlement_end, sequence); later;
+  for (auto later = seek_page(&PageSummary::completion_end, sequence); later;
        later = log_.find_record(later->get_end())) {
-    if (later->type != RecordType::kOutboxSettlement) continue;
-    const Settlement settlement = decode_settlement(*later);
+    if (later->type != RecordType::kOutboxCompletion) continue;
+    const Completion completion = decode_completion(*later);
     // It replaces a state in the marker, whose write had failed.
-    if (settlement.sequence == sequence) return settlement.state;
-    if (settlement.sequence > sequence) break;
+    if (completion.sequence == sequence) return completion.state;
+    if (completion.sequence > sequence) break;
   }
   const MessageState state = read_marker_state(record, sequence);
   return state == MessageState::kQueued ? MessageState::kUnknown : state;

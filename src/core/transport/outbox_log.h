@@ -1,5 +1,5 @@
 // A controller's outgoing messages. The final state of each is in its commit marker, or else in a
-// settlement record.
+// completion record.
 #pragma once
 
 #include "core/storage/record_log.h"
@@ -21,12 +21,12 @@ class OutboxLog {
   [[nodiscard]] tl::expected<MessageId, SendError> append_message(StreamId stream, MessageKind kind,
                                                                   ByteView payload,
                                                                   SendTime send_time);
-  /// The state is kUnknown if the message's settlement is corrupt.
+  /// The state is kUnknown if the message's completion is corrupt.
   std::optional<OutboxMessage> read_message(SequenceNumber sequence) const;
   OutboxRun find_run(SequenceNumber begin, SequenceNumber limit) const;
   /// True if a valve report with `tag` is still held. It scans the flash.
   bool has_request_tag(RequestTag tag, ReportTagParser parse_tag) const;
-  [[nodiscard]] bool settle_message(MessageState state);
+  [[nodiscard]] bool complete_message(MessageState state);
   std::optional<SpilledLedger> read_spilled_ledger(LogPosition position) const;
   [[nodiscard]] bool append_spilled_ledger(const LedgerRecord& ledger);
   [[nodiscard]] bool wipe_failed_append() { return log_.wipe_failed_append(); }
@@ -35,7 +35,7 @@ class OutboxLog {
  private:
   /// As of the last record of a page.
   struct PageSummary {
-    SequenceNumber settlement_end{};
+    SequenceNumber completion_end{};
     SequenceNumber end{};
   };
   /// Consecutive sequence numbers without an intact message.
@@ -44,7 +44,7 @@ class OutboxLog {
     SequenceNumber end{};
   };
 
-  /// True if a record with `payload_bytes` leaves the space that is reserved for settlements.
+  /// True if a record with `payload_bytes` leaves the space that is reserved for completions.
   bool has_unreserved_space(std::size_t payload_bytes) const;
   tl::expected<LogPosition, LogError> append_record(
       Record& record, std::optional<std::uint32_t> marker_number = {});
@@ -54,14 +54,14 @@ class OutboxLog {
   std::optional<Record> find_message_record(SequenceNumber sequence) const;
   /// Returns kQueued unless the commit marker of `record` has a final state.
   MessageState read_marker_state(const Record& record, SequenceNumber sequence) const;
-  bool settle_in_marker(const Record& record, MessageState state);
-  void evict_settled_pages();
+  bool complete_in_marker(const Record& record, MessageState state);
+  void evict_completed_pages();
   /// Returns the first record of the first page whose summary has `field` above `sequence`.
   std::optional<Record> seek_page(SequenceNumber PageSummary::*field,
                                   SequenceNumber sequence) const;
   /// Returns the value of `field` in the page before that of seek_page(), or 0.
   SequenceNumber find_summary_value(SequenceNumber PageSummary::*field, SequenceNumber limit) const;
-  /// `record` is that of the settled message `sequence`.
+  /// `record` is that of the completed message `sequence`.
   MessageState read_final_state(const Record& record, SequenceNumber sequence) const;
 
   RecordLog log_;
@@ -69,8 +69,8 @@ class OutboxLog {
   /// Indexed by page sequence number, modulo the size. Valid up to last_indexed_page_.
   std::array<PageSummary, kOutboxRegion.page_count> summaries_;
   std::uint32_t last_indexed_page_;
-  /// Just after the message of the last settlement record.
-  SequenceNumber settlement_end_{};
+  /// Just after the message of the last completion record.
+  SequenceNumber completion_end_{};
   /// That of the newest SpilledLedger, or 0.
   LogPosition spilled_position_ = 0;
   /// Around the last number that a search has missed, so that a gap of any length costs one scan.

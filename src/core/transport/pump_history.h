@@ -8,7 +8,7 @@
 
 namespace fieldmesh {
 
-/// `pump_id` has settled the messages from `begin` to the `begin` of the next interval.
+/// `pump_id` has completed the messages from `begin` to the `begin` of the next interval.
 struct PumpInterval {
   NodeId pump_id{};
   SequenceNumber begin{};

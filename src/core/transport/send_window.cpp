@@ -92,16 +92,17 @@ Duration SendWindow::get_queueing_threshold() const {
   return 2 * base + context_.network.get_receipt_delay() + kTargetDelay;
 }
 
-void SendWindow::adjust_size(std::size_t settled_count) {
+void SendWindow::adjust_size(std::size_t completed_count) {
   if (is_queueing(get_latest_round_trip())) {
-    size_ = std::max(size_ - std::min(size_, (settled_count + 1) / 2), kMinWindowSize);
+    size_ = std::max(size_ - std::min(size_, (completed_count + 1) / 2), kMinWindowSize);
   } else if (context_.identity.is_pump()) {
     // Few controllers have a backlog of commands, and one of 200 hops has no time for doubling.
     size_ = kMaxWindowSize;
   } else if (!has_room()) {
     // Only a window that limited the sender has been shown to be too small.
-    size_ = std::clamp(size_ + std::min(settled_count, size_), kInitialWindowSize, kMaxWindowSize);
-  } else if (settled_count >= in_flight_count_) {
+    size_ =
+        std::clamp(size_ + std::min(completed_count, size_), kInitialWindowSize, kMaxWindowSize);
+  } else if (completed_count >= in_flight_count_) {
     size_ = kInitialWindowSize;
   }
 }
@@ -117,8 +118,8 @@ void SendWindow::reset_backoff() {
   if (in_flight_count_ > 0) deadline_ = std::min(deadline_, compute_deadline());
 }
 
-void SendWindow::handle_path_change(Duration settling_time) {
-  path_settles_at_ = std::max(path_settles_at_, context_.clock.get_time() + settling_time);
+void SendWindow::handle_path_change(Duration convergence_time) {
+  path_converges_at_ = std::max(path_converges_at_, context_.clock.get_time() + convergence_time);
   timeout_count_ = 0;
   if (in_flight_count_ > 0) deadline_ = std::min(deadline_, compute_deadline());
 }
@@ -133,7 +134,7 @@ Instant SendWindow::compute_deadline() const {
   if (smoothed_round_trip_ == Duration::zero()) timeout = kInitialTimeout;
   // The measured round trips include the long holds of receipts, which a rotation suspends. The
   // pump may have changed its state some seconds earlier.
-  if (context_.clock.get_time() < path_settles_at_ - kRotationRecoveryTime / 2) {
+  if (context_.clock.get_time() < path_converges_at_ - kRotationRecoveryTime / 2) {
     timeout = std::min(timeout, kMinRetransmitTimeout +
                                     context_.network.estimate_round_trip(context_.pump_id) / 4);
   }

@@ -48,7 +48,7 @@ class SendWindow {
   /// Delays a client's new message by this sender's part of DemandFeedback::interval.
   void record_offer(bool has_unsent_message);
   void record_send();
-  /// The oldest `count` messages are settled.
+  /// The oldest `count` messages are completed.
   void record_progress(std::size_t count);
   /// Restarts the timer with twice the timeout, and reports it to the Network.
   void record_timeout(NodeId peer);
@@ -58,16 +58,17 @@ class SendWindow {
   void clear_in_flight();
   /// The path works again: cancels the backoff of the running timer and of later ones.
   void reset_backoff();
-  /// Cancels the backoff. The messages in flight and those of the next `settling_time` are suspect.
-  void handle_path_change(Duration settling_time);
-  bool is_path_settling() const { return context_.clock.get_time() < path_settles_at_; }
+  /// Cancels the backoff. The messages in flight and those of the next `convergence_time` are
+  /// suspect.
+  void handle_path_change(Duration convergence_time);
+  bool is_path_converging() const { return context_.clock.get_time() < path_converges_at_; }
 
  private:
   Duration get_oldest_age() const { return context_.clock.get_time() - sent_at_[0]; }
-  bool is_oldest_suspect() const { return sent_at_[0] < path_settles_at_; }
+  bool is_oldest_suspect() const { return sent_at_[0] < path_converges_at_; }
   Duration get_queueing_threshold() const;
   bool is_queueing(Duration round_trip) const { return round_trip > get_queueing_threshold(); }
-  void adjust_size(std::size_t settled_count);
+  void adjust_size(std::size_t completed_count);
   Instant compute_deadline() const;
 
   const TransportContext& context_;
@@ -76,7 +77,7 @@ class SendWindow {
   Duration round_trip_deviation_{};
   Duration min_round_trip_ = kMaxCongestedTimeout;
   Instant deadline_ = kNever;
-  Instant path_settles_at_{};
+  Instant path_converges_at_{};
   /// When each message in flight entered the window, oldest first.
   std::array<Instant, kMaxWindowSize> sent_at_{};
   Instant offered_at_{};

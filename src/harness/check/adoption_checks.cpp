@@ -158,7 +158,7 @@ void check_final_key(const Evidence& evidence, ViolationList& violations) {
   }
 }
 
-bool are_keys_settled(const Evidence& evidence) {
+bool are_keys_stable(const Evidence& evidence) {
   // The history may not yet show the effect of a recent step, such as its `submit`.
   if (evidence.end_time < get_last_step_time(evidence.run) + 5s) return false;
   for (const Step& step : evidence.run.get_steps()) {

@@ -32,7 +32,7 @@ void check_eventual_delivery(const Evidence& evidence, ViolationList& violations
 ViolationList check_promises(const Evidence& evidence);
 
 /// The conditions on which a drain ends early.
-bool is_traffic_settled(const Evidence& evidence);
-bool are_keys_settled(const Evidence& evidence);
+bool is_traffic_complete(const Evidence& evidence);
+bool are_keys_stable(const Evidence& evidence);
 
 }  // namespace fieldmesh::harness

@@ -15,7 +15,8 @@ std::vector<NodeIndex> list_standby_nodes(const Evidence& evidence, NodeIndex co
 }
 
 /// True if an order signed by `time` has moved the controllers of `pump` to one that `is_match`.
-bool is_pump_lent(const Evidence& evidence, NodeIndex pump, ScenarioTime time, auto is_match) {
+bool is_pump_reassigned(const Evidence& evidence, NodeIndex pump, ScenarioTime time,
+                        auto is_match) {
   return std::ranges::any_of(evidence.run.get_steps(), [&](const Step& step) {
     if (step.time > time || step.pumps.empty()) return false;
     const StoredOrder order(parse_order(step.order.bytes).value(), step.order.bytes);
@@ -30,8 +31,8 @@ bool is_pump_lent(const Evidence& evidence, NodeIndex pump, ScenarioTime time, a
 bool has_had_standby(const Evidence& evidence, NodeIndex controller, NodeIndex pump,
                      ScenarioTime time) {
   return std::ranges::any_of(list_standby_nodes(evidence, controller), [&](NodeIndex standby) {
-    return standby == pump ||
-           is_pump_lent(evidence, standby, time, [pump](NodeIndex other) { return other == pump; });
+    return standby == pump || is_pump_reassigned(evidence, standby, time,
+                                                 [pump](NodeIndex other) { return other == pump; });
   });
 }
 
@@ -41,7 +42,7 @@ ScenarioTime find_failover_deadline(const Evidence& evidence, const MessageRecor
   const std::vector<NodeIndex> standbys = list_standby_nodes(evidence, controller);
   const auto is_unreliable = [&](NodeIndex standby) {
     return evidence.truth.is_ever_stolen(standby) || !can_take_load(standby) ||
-           is_pump_lent(evidence, standby, kMaxTime, [](NodeIndex) { return true; });
+           is_pump_reassigned(evidence, standby, kMaxTime, [](NodeIndex) { return true; });
   };
   if (evidence.truth.is_ever_moved(controller) || std::ranges::any_of(standbys, is_unreliable))
     return kMaxTime;

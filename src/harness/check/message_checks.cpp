@@ -79,10 +79,11 @@ bool may_be_backfilled(const Evidence& evidence, const MessageRecord& message, N
   if (truth.count_disk_losses(message.source, message.send_time, time) > 0) return true;
   const auto is_stolen = [&](NodeIndex former_pump) { return !truth.is_honest(former_pump, time); };
   // A client can miss the acknowledgement of a node that stops.
-  const bool may_be_settled = message.ack_time < time ||
-                              !truth.is_active_throughout(message.source, message.send_time, time);
-  return may_be_settled && (truth.count_disk_losses(pump, message.send_time, time) > 0 ||
-                            std::ranges::any_of(pumps, is_stolen));
+  const bool may_be_completed =
+      message.ack_time < time ||
+      !truth.is_active_throughout(message.source, message.send_time, time);
+  return may_be_completed && (truth.count_disk_losses(pump, message.send_time, time) > 0 ||
+                              std::ranges::any_of(pumps, is_stolen));
 }
 
 /// True if `pump` stores a reading that was acknowledged before it was ever the sender's pump,

@@ -18,7 +18,7 @@ bool has_stolen_end(const Evidence& evidence, const MessageRecord& message) {
          evidence.truth.is_ever_stolen(message.destination);
 }
 
-bool is_unsettled(const MessageRecord& message) {
+bool is_pending(const MessageRecord& message) {
   return message.is_accepted() && !message.is_acknowledged() && !message.has_failed();
 }
 
@@ -29,7 +29,7 @@ bool is_outstanding(const Evidence& evidence, const MessageRecord& message) {
   const NodeIndex destination = message.kind == TrafficKind::kReading
                                     ? evidence.truth.get_final_pump(message.source)
                                     : message.destination;
-  return (is_unsettled(message) || message.awaits_owner()) &&
+  return (is_pending(message) || message.awaits_owner()) &&
          evidence.truth.get_phases().back().can_exchange_messages(message.source, destination) &&
          !evidence.truth.loses_disk_after(message.source, message.send_time);
 }
@@ -41,14 +41,14 @@ bool is_unread(const Evidence& evidence, const MessageRecord& message) {
          !evidence.truth.loses_disk_after(message.destination, message.send_time);
 }
 
-/// The unsettled readings and commands of each controller. Calls must be in send order.
+/// The pending readings and commands of each controller. Calls must be in send order.
 class BacklogTracker {
  public:
   void add_message(const MessageRecord& message) {
     if (message.is_accepted()) queues_[get_key(message)].push_back(&message);
   }
-  /// Returns null if all earlier messages between the ends of `message` were settled at its send.
-  const MessageRecord* find_oldest_unsettled(const MessageRecord& message) {
+  /// Returns null if all earlier messages between the ends of `message` were completed at its send.
+  const MessageRecord* find_oldest_pending(const MessageRecord& message) {
     std::deque<const MessageRecord*>& queue = queues_[get_key(message)];
     while (!queue.empty() &&
            std::min(queue.front()->ack_time, queue.front()->failure_time) <= message.send_time) {
@@ -75,9 +75,9 @@ bool is_table_outdated(const Evidence& evidence, const MessageRecord& command) {
 }
 
 /// True if the ends of `message` are cut off, if its pump lacks a move, or if a delay that the
-/// deadlines permit has left a backlog between them. `oldest_unsettled` may be null.
+/// deadlines permit has left a backlog between them. `oldest_pending` may be null.
 bool is_refusal_permitted(const Evidence& evidence, const DeliveryDeadlines& deadlines,
-                          const MessageRecord& message, const MessageRecord* oldest_unsettled) {
+                          const MessageRecord& message, const MessageRecord* oldest_pending) {
   const ScenarioTime time = message.send_time;
   const NodeIndex controller = message.get_controller();
   const bool is_reading = message.kind == TrafficKind::kReading;
@@ -87,8 +87,8 @@ bool is_refusal_permitted(const Evidence& evidence, const DeliveryDeadlines& dea
       !evidence.truth.is_active_throughout(message.source, time, time + kMaxAnswerDelay)) {
     return true;
   }
-  return oldest_unsettled != nullptr && deadlines.get_base_deadline(*oldest_unsettled) < time &&
-         time <= deadlines.get_deadline(*oldest_unsettled);
+  return oldest_pending != nullptr && deadlines.get_base_deadline(*oldest_pending) < time &&
+         time <= deadlines.get_deadline(*oldest_pending);
 }
 
 }  // namespace
@@ -113,7 +113,7 @@ void check_traffic_flows(const Evidence& evidence, ViolationList& violations) {
     const NodeId source = evidence.field.get_id(message.source);
     const NodeId destination = evidence.field.get_id(message.destination);
     if (is_refused && !is_refusal_permitted(evidence, deadlines, message,
-                                            backlogs.find_oldest_unsettled(message))) {
+                                            backlogs.find_oldest_pending(message))) {
       violations.add_violation("traffic_flows", message.send_time, source,
                                "refused message {} to connected node {} without overload",
                                message.number, destination);
@@ -139,7 +139,7 @@ void check_eventual_delivery(const Evidence& evidence, ViolationList& violations
     }
   }
   for (const MessageRecord& message : evidence.messages) {
-    if (!is_unsettled(message) || has_stolen_end(evidence, message)) continue;
+    if (!is_pending(message) || has_stolen_end(evidence, message)) continue;
     const auto exempt_message = [&](const std::string& reason) {
       violations.count_exemption("eventual_delivery", "messages unacknowledged " + reason);
     };
@@ -161,7 +161,7 @@ void check_eventual_delivery(const Evidence& evidence, ViolationList& violations
   }
 }
 
-bool is_traffic_settled(const Evidence& evidence) {
+bool is_traffic_complete(const Evidence& evidence) {
   return std::ranges::none_of(evidence.messages, [&](const MessageRecord& message) {
     return is_outstanding(evidence, message) || is_unread(evidence, message);
   });

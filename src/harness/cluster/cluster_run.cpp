@@ -94,7 +94,7 @@ class ClusterRun final : private TimelineHandler {
     if (!health_deadline_.check_expiry(now)) return false;
     add_violations(nodes_.collect_crashes());
     return now >= run_.get_scenario().duration && !recorder_.has_open_requests() &&
-           run_.is_settled(now);
+           run_.is_quiescent(now);
   }
 
   Duration get_transmit_time(NodeIndex node) override { return medium_.get_transmit_time(node); }

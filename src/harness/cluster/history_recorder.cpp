@@ -75,15 +75,15 @@ void HistoryRecorder::record_detail(ScenarioTime time, NodeIndex node, const cli
     for (const NodeId id : revocation->revoked) history_.record_revocation(time, node, id);
   } else if (const auto* route = std::get_if<client::RouteEvent>(&event.detail)) {
     history_.record_route(time, node, route->is_reachable);
-  } else if (const auto* settled = std::get_if<client::SettledEvent>(&event.detail)) {
-    record_detail(time, node, *settled);
+  } else if (const auto* completed = std::get_if<client::CompletedEvent>(&event.detail)) {
+    record_detail(time, node, *completed);
   }
 }
 
 void HistoryRecorder::record_detail(ScenarioTime time, NodeIndex node,
-                                    const client::SettledEvent& settled) {
-  if (settled.state == MessageState::kUnknown) return;  // The sender has lost its disk.
-  history_.record_settlement(time, node, settled.receiver, settled.message_id, settled.state);
+                                    const client::CompletedEvent& completed) {
+  if (completed.state == MessageState::kUnknown) return;  // The sender has lost its disk.
+  history_.record_completion(time, node, completed.receiver, completed.message_id, completed.state);
 }
 
 }  // namespace fieldmesh::cluster

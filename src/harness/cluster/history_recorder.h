@@ -31,7 +31,7 @@ class HistoryRecorder {
   void record_detail(ScenarioTime time, NodeIndex node, const InboxRead& read);
   void record_detail(ScenarioTime time, NodeIndex node, const InboxLoss& loss);
   void record_detail(ScenarioTime time, NodeIndex node, const client::Event& event);
-  void record_detail(ScenarioTime time, NodeIndex node, const client::SettledEvent& settled);
+  void record_detail(ScenarioTime time, NodeIndex node, const client::CompletedEvent& completed);
 
   const harness::ScenarioRun& run_;
   harness::History& history_;

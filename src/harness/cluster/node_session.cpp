@@ -23,19 +23,19 @@ NodeSession::NodeSession(asio::io_context& io_context, NodeIndex node,
       retry_timer_(io_context) {}
 
 void NodeSession::track_observation(const Observation& observation) {
-  const auto* settled = std::get_if<client::SettledEvent>(&observation.detail);
+  const auto* completed = std::get_if<client::CompletedEvent>(&observation.detail);
   if (const auto* event = std::get_if<client::Event>(&observation.detail)) {
     event_position_ = event->position;
-    settled = std::get_if<client::SettledEvent>(&event->detail);
+    completed = std::get_if<client::CompletedEvent>(&event->detail);
   } else if (const auto* read = std::get_if<InboxRead>(&observation.detail)) {
     reads_.push_back({observation.time, *read});
     is_last_read_lost_ = false;
   } else if (std::holds_alternative<InboxLoss>(observation.detail)) {
     is_last_read_lost_ = true;
   } else if (const auto* reply = std::get_if<SendReply>(&observation.detail)) {
-    if (reply->error_code.empty()) unsettled_.emplace(reply->destination, reply->id);
+    if (reply->error_code.empty()) pending_.emplace(reply->destination, reply->id);
   }
-  if (settled != nullptr) unsettled_.erase({settled->destination, settled->message_id});
+  if (completed != nullptr) pending_.erase({completed->destination, completed->message_id});
 }
 
 void NodeSession::open() {
@@ -129,7 +129,7 @@ void NodeSession::follow_inbox(const client::InboxQuery& query, const client::Gr
 
 void NodeSession::handle_event(const client::Event& event) {
   report_observation(clock_.to_scenario_time(event.time), event);
-  if (std::holds_alternative<client::GapEvent>(event.detail)) await_unsettled_messages();
+  if (std::holds_alternative<client::GapEvent>(event.detail)) await_pending_messages();
 }
 
 void NodeSession::handle_disconnection() {
@@ -157,12 +157,12 @@ void NodeSession::verify_inbox() {
       });
 }
 
-void NodeSession::await_unsettled_messages() {
-  for (const auto& message : unsettled_) {
+void NodeSession::await_pending_messages() {
+  for (const auto& message : pending_) {
     client_.await_message(message.first, message.second, [this, message](const auto& state) {
       if (!state) return;
       report_observation(clock_.get_time(),
-                         client::SettledEvent{message.first, message.second, *state});
+                         client::CompletedEvent{message.first, message.second, *state});
     });
   }
 }

@@ -12,13 +12,13 @@
 namespace fieldmesh::cluster {
 
 /// After each restart of the node, the session resumes the inbox from its cursor and asks for the
-/// state of each unsettled message, so it observes what the node stored but did not report.
+/// state of each pending message, so it observes what the node stored but did not report.
 class NodeSession {
  public:
   NodeSession(asio::io_context& io_context, NodeIndex node, std::filesystem::path socket_path,
               const ScenarioClock& clock, ObservationSink sink);
 
-  /// Advances the cursors and the set of unsettled messages past `observation`. Called with the
+  /// Advances the cursors and the set of pending messages past `observation`. Called with the
   /// observations of an earlier session, it makes this one continue where that ended.
   void track_observation(const Observation& observation);
 
@@ -55,7 +55,7 @@ class NodeSession {
   /// Reads the inbox from `query` on, and reports each item.
   void follow_inbox(const client::InboxQuery& query, const client::Greeting& greeting);
   void verify_inbox();
-  void await_unsettled_messages();
+  void await_pending_messages();
   void run_when_connected(std::function<void()> request);
   void report_observation(ScenarioTime time, Observation::Detail detail);
 
@@ -74,7 +74,7 @@ class NodeSession {
   std::vector<TimedRead> reads_;
   ScenarioTime snapshot_time_{};
   bool is_last_read_lost_ = false;
-  std::set<std::pair<NodeId, MessageId>> unsettled_;
+  std::set<std::pair<NodeId, MessageId>> pending_;
 };
 
 }  // namespace fieldmesh::cluster

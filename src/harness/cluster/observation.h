@@ -39,9 +39,9 @@ struct InboxLoss {
 };
 
 struct Observation {
-  /// A client::SettledEvent by itself is the reply to an `await`.
+  /// A client::CompletedEvent by itself is the reply to an `await`.
   using Detail = std::variant<SendRequest, SendReply, SubmitReply, InboxRead, InboxLoss,
-                              client::Event, client::SettledEvent>;
+                              client::Event, client::CompletedEvent>;
 
   ScenarioTime time{};
   NodeIndex node = 0;

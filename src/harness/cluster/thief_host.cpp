@@ -5,9 +5,9 @@
 #include "flash/memory_flash.h"
 #include "harness/adversary/thief.h"
 #include "pump/pump_node.h"
-#include "radio/udp/endpoint.h"
 #include "pump_store/schema.h"
 #include "pump_store/sqlite_pump_store.h"
+#include "radio/udp/endpoint.h"
 
 namespace fieldmesh::cluster {
 namespace {

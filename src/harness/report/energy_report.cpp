@@ -8,7 +8,7 @@ namespace {
 
 constexpr double kEraseCyclesPerPage = 10'000;
 /// The mesh is not yet in its steady state this long after a new key.
-constexpr Duration kRotationSettlingTime = 20s;
+constexpr Duration kRotationConvergenceTime = 20s;
 /// One segment would show no uncertainty.
 constexpr std::size_t kMinSteadySegmentCount = 2;
 
@@ -73,8 +73,8 @@ std::vector<std::size_t> list_steady_segments(const Evidence& evidence,
   for (std::size_t index = 0; !usage.empty() && index < usage[0].segment_charges.size(); ++index) {
     const ScenarioTime start = std::exchange(end, end + get_segment_duration(scenario));
     if (first_fault != steps.end() && first_fault->time < end) break;
-    if (start < scenario.get_start_time() + kColdStartSettlingTime) continue;
-    if (!has_new_key(start - kRotationSettlingTime, end)) indices.push_back(index);
+    if (start < scenario.get_start_time() + kColdStartConvergenceTime) continue;
+    if (!has_new_key(start - kRotationConvergenceTime, end)) indices.push_back(index);
   }
   if (indices.size() < kMinSteadySegmentCount) indices.clear();
   return indices;

@@ -8,7 +8,7 @@
 namespace fieldmesh::harness {
 
 /// The mesh is not yet in its steady state this long after the cold start.
-inline constexpr Duration kColdStartSettlingTime = 60s;
+inline constexpr Duration kColdStartConvergenceTime = 60s;
 
 inline constexpr double kBatteryCapacityMah = 19'000;
 inline constexpr double kHoursPerYear = 8766;

@@ -79,7 +79,7 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
   const TimeInterval baseline = find_baseline(evidence.run, start);
   // The charge of a cold start in the baseline would cancel that of the rotation.
   const bool has_charge =
-      baseline.from >= evidence.run.get_scenario().get_start_time() + kColdStartSettlingTime;
+      baseline.from >= evidence.run.get_scenario().get_start_time() + kColdStartConvergenceTime;
   const RotationCost cost =
       measure_rotation_cost(measurements.radio_samples, baseline,
                             {start, find_frame_count_end(evidence, last_adoption_time)});

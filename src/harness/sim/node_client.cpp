@@ -99,10 +99,10 @@ void NodeClient::handle_boot(const Node& firmware, DiskMode disk_mode) {
   read_cursor_ = inbox_cursor_;
   has_unread_messages_ = true;
   report_state(firmware);
-  for (const auto& [destination, id] : world.run.get_history().list_unsettled(node_)) {
+  for (const auto& [destination, id] : world.run.get_history().list_pending(node_)) {
     const MessageState state = firmware.get_message_state(destination, id);
     if (state != MessageState::kUnknown && state != MessageState::kQueued) {
-      on_message_settled(destination, id, state);
+      on_message_completed(destination, id, state);
     }
   }
 }
@@ -160,9 +160,9 @@ void NodeClient::on_image_stored(std::uint32_t serial) {
   });
 }
 
-void NodeClient::on_message_settled(NodeId destination, MessageId id, MessageState state) {
+void NodeClient::on_message_completed(NodeId destination, MessageId id, MessageState state) {
   emit_report([destination, id, state](const ReportContext& context) {
-    context.history.record_settlement(context.time, context.node, destination, id, state);
+    context.history.record_completion(context.time, context.node, destination, id, state);
   });
 }
 

@@ -23,7 +23,7 @@ class NodeClient final : public Observer {
   void read_inbox(Node& firmware);
   void report_state(const Node& firmware);
 
-  /// Checks that the inbox still holds what was read, and reports the settlements that a power loss
+  /// Checks that the inbox still holds what was read, and reports the completions that a power loss
   /// hid.
   void handle_boot(const Node& firmware, DiskMode disk_mode);
   void handle_power_loss();
@@ -43,7 +43,7 @@ class NodeClient final : public Observer {
   void on_route_changed(bool is_reachable) override;
   void on_image_stored(std::uint32_t serial) override;
   void on_inbox_changed() override { has_unread_messages_ = true; }
-  void on_message_settled(NodeId destination, MessageId id, MessageState state) override;
+  void on_message_completed(NodeId destination, MessageId id, MessageState state) override;
   void on_frame_accepted(NodeId neighbor, Epoch epoch) override;
   void on_packet_forwarded(NodeId origin, NodeId destination, NodeId next_hop) override;
   void on_key_wrapped(NodeId neighbor, const KeyCommitment& commitment) override;

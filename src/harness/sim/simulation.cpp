@@ -101,7 +101,7 @@ void Simulation::run_to_end(const std::function<void()>& report_progress) {
     run_scenario(std::clamp(scenario.get_end_time(), get_time(), get_time() + 1s), kMaxTime);
     report_progress();
   } while (get_time() < scenario.get_end_time() &&
-           (get_time() < scenario.duration || !world_.run.is_settled(get_time())));
+           (get_time() < scenario.duration || !world_.run.is_quiescent(get_time())));
 }
 
 Measurements Simulation::collect_measurements() {

@@ -64,7 +64,7 @@ def test_stolen_pump_is_replaced_with_no_lost_reading(local_mesh, run_fieldmesh,
     assert local_mesh.get_status(RELAY)["pump"] == SUCCESSOR
 
 
-def test_dead_pump_lends_its_controllers_and_gets_them_back(local_mesh, run_fieldmesh, run_on_node):
+def test_dead_pumps_controllers_move_and_return(local_mesh, run_fieldmesh, run_on_node):
     local_mesh.start_nodes(PUMP, RELAY, LEAF, OLD_PUMP)
     station = LocalStation(local_mesh)
     station.start_server()
@@ -79,9 +79,9 @@ def test_dead_pump_lends_its_controllers_and_gets_them_back(local_mesh, run_fiel
     assert station.get_reading_texts() == ["queued"]
     subscriber = local_mesh.connect_client(RELAY)
     subscriber.write_request("subscribe")
-    while (settled := subscriber.read_events_until("settled")[-1])["message_id"] != queued_id:
+    while (completed := subscriber.read_events_until("settled")[-1])["message_id"] != queued_id:
         pass
-    assert (settled["destination"], settled["receiver"]) == (OLD_PUMP, PUMP)
+    assert (completed["destination"], completed["receiver"]) == (OLD_PUMP, PUMP)
     assert not controller.call_method("valve_state")["open"]
     open_valve(run_on_node, PUMP)
     run_on_node(PUMP, "valve", "close", RELAY, "--wait")
@@ -134,7 +134,7 @@ def test_one_command_closes_the_valves_of_several_pumps(local_mesh, run_fieldmes
     assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
 
 
-def test_open_that_waited_during_a_loan_is_superseded(local_mesh, run_fieldmesh, run_on_node):
+def test_open_that_waited_during_a_move_is_superseded(local_mesh, run_fieldmesh, run_on_node):
     local_mesh.start_nodes(LEAF, OLD_PUMP)
     delayed_client = local_mesh.connect_client(OLD_PUMP)
     for destination in (["--to", PUMP], ["--back"]):

@@ -333,7 +333,7 @@ def test_pending_command_does_not_disable_a_close(console, station):
 
 
 @pytest.mark.parametrize("kind", ["valve", "block"])
-def test_refused_retry_does_not_settle_an_attempt_in_flight(console, station, local_mesh, kind):
+def test_refused_retry_does_not_complete_an_attempt_in_flight(console, station, local_mesh, kind):
     console.driver.execute_script(NETWORK_FAULT_SCRIPT, "held_request")
     click_command(console, f"#open-{kind}")
     wait_for_failure(console, "may or may not have been sent")
@@ -349,7 +349,7 @@ def test_refused_retry_does_not_settle_an_attempt_in_flight(console, station, lo
     assert states in ([], ["cancelled"]) and not is_valve_open(local_mesh)
 
 
-def test_refused_member_does_not_settle_an_earlier_attempt_in_flight(console, station):
+def test_refused_member_does_not_complete_an_earlier_attempt_in_flight(console, station):
     console.driver.execute_script(NETWORK_FAULT_SCRIPT, "held_request")
     click_command(console, "#open-block")
     wait_for_failure(console, "may or may not have been sent")

@@ -155,7 +155,7 @@ def test_loop_on_a_weak_link_ends_within_30_s(bin_directory: Path, tmp_path: Pat
         assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
 
 
-def test_long_loop_in_a_settled_mesh_ends_within_30_s(bin_directory: Path, tmp_path: Path) -> None:
+def test_long_loop_in_steady_state_ends_within_30_s(bin_directory: Path, tmp_path: Path) -> None:
     """The cycle is 3, 8, 7, 6, 5, 4. Only node 8 hears the restart."""
     path = write_scenario(tmp_path, LONG_LOOP_SCENARIO)
     for seed in range(1, 21):

@@ -15,19 +15,19 @@ from pathlib import Path
 from support.local_mesh import SCENARIO, JsonObject, LocalMesh, wait_until
 from support.local_station import LocalStation
 from released.released_data import run_released_command, write_archive
-from released.released_loans import deliver_readings, make_readings
+from released.released_moves import deliver_readings, make_readings
 
-HOME_PUMP, BORROWER = 1, 5
+HOME_PUMP, TEMPORARY_PUMP = 1, 5
 # WRAPPED has evicted readings that were lost with the first disk of HOME_PUMP.
-BACKLOGGED, LENT, REVOKED, WRAPPED, RETURNED = 2, 3, 4, 6, 7
-PUMPS = (HOME_PUMP, BORROWER)
-CONTROLLERS = (BACKLOGGED, LENT, WRAPPED, RETURNED)
+BACKLOGGED, MOVED, REVOKED, WRAPPED, RETURNED = 2, 3, 4, 6, 7
+PUMPS = (HOME_PUMP, TEMPORARY_PUMP)
+CONTROLLERS = (BACKLOGGED, MOVED, WRAPPED, RETURNED)
 ROSTER = f"""id,role,site,x_m,y_m,pump_id
 {HOME_PUMP},pump,Home,0,0,
 {BACKLOGGED},controller,Backlogged,50,0,{HOME_PUMP}
-{LENT},controller,Lent,50,30,{HOME_PUMP}
+{MOVED},controller,Lent,50,30,{HOME_PUMP}
 {REVOKED},controller,Revoked,50,60,{HOME_PUMP}
-{BORROWER},pump,Borrower,100,0,
+{TEMPORARY_PUMP},pump,Borrower,100,0,
 {WRAPPED},controller,Wrapped,50,90,{HOME_PUMP}
 {RETURNED},controller,Returned,50,120,{HOME_PUMP}
 """
@@ -49,7 +49,9 @@ QUEUED_REQUESTS = {
     ),
     "queued open": (HOME_PUMP, "valve_open", {"controller": BACKLOGGED, "duration_s": 900}),
     "queued close": (HOME_PUMP, "valve_close", {"controller": RETURNED}),
-    "queued open of a loan": (BORROWER, "valve_open", {"controller": LENT, "duration_s": 900}),
+    "queued open of a loan": (
+        TEMPORARY_PUMP, "valve_open", {"controller": MOVED, "duration_s": 900}
+    ),
 }
 CANCEL_REQUEST_ID = "cancel"
 
@@ -100,7 +102,7 @@ def record_history(mesh: LocalMesh) -> None:
     deliver_readings(mesh, REVOKED, make_readings(REVOKED, "before"))
     mesh.stop_node(REVOKED)
     submit_order(f"revoke {REVOKED}")
-    submit_order(f"move {LENT} {RETURNED} --to {BORROWER}")
+    submit_order(f"move {MOVED} {RETURNED} --to {TEMPORARY_PUMP}")
     deliver_phase("during")
     submit_order(f"move {RETURNED} --back")
     mesh.stop_node(BACKLOGGED)

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 from released import released_data
 from released import released_farm
-from released import released_loans
+from released import released_moves
 from support.local_mesh import PUMP, RELAY, wait_until
 from released.released_farm import create_station
 
@@ -14,7 +14,7 @@ from released.released_farm import create_station
 NETWORKS = {
     "ea10695": ((PUMP,), (RELAY,)),
     "2455fc9": ((PUMP,), (RELAY,)),
-    "2455fc9_loans": (released_loans.PUMPS, released_loans.CONTROLLERS),
+    "2455fc9_loans": (released_moves.PUMPS, released_moves.CONTROLLERS),
     "4c7dd4c_farm": (released_farm.PUMPS, released_farm.CONTROLLERS),
 }
 
@@ -60,7 +60,7 @@ def test_upgrade_claims_only_what_is_stored_and_raises_no_alarm(local_mesh, arch
     for pump_id in pump_ids:
         local_mesh.connect_client(pump_id).call_method("confirm_restore")
     for controller_id in controller_ids:
-        released_loans.deliver_readings(local_mesh, controller_id, [b"new"])
+        released_moves.deliver_readings(local_mesh, controller_id, [b"new"])
 
     ids_of_all_pumps = []
     for pump_id in pump_ids:

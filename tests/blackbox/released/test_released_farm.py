@@ -1,4 +1,4 @@
-"""A farm of 4c7dd4c with a backlog, loans, a revocation, a gap and queued commands opens whole."""
+"""A farm of 4c7dd4c with a backlog, moves, a revocation, a gap and queued commands opens whole."""
 
 import json
 import shutil
@@ -10,13 +10,13 @@ from support.local_mesh import wait_until
 from released.released_farm import (
     BACKLOG,
     BACKLOGGED,
-    BORROWER,
+    TEMPORARY_PUMP,
     CANCEL_REQUEST_ID,
     COMPLETED_REQUESTS,
     CONTROLLERS,
     DELIVERED_MESSAGE,
     HOME_PUMP,
-    LENT,
+    MOVED,
     PUMPS,
     QUEUED_MESSAGE,
     QUEUED_REQUESTS,
@@ -27,7 +27,7 @@ from released.released_farm import (
     query_pump,
     submit_request,
 )
-from released.released_loans import deliver_readings, make_readings
+from released.released_moves import deliver_readings, make_readings
 
 
 @pytest.fixture
@@ -83,7 +83,7 @@ def test_isolated_pump_gives_the_released_answers(local_mesh, answers, pump_id):
 
 def test_backlog_follows_the_released_cursor_and_nothing_is_copied(local_mesh, answers):
     upgrade_nodes(local_mesh, *PUMPS, *CONTROLLERS)
-    assert local_mesh.get_status(LENT)["pump"] == BORROWER
+    assert local_mesh.get_status(MOVED)["pump"] == TEMPORARY_PUMP
     deliver_new_readings(local_mesh)
 
     new_readings = {}
@@ -99,7 +99,9 @@ def test_backlog_follows_the_released_cursor_and_nothing_is_copied(local_mesh, a
     backlog = [reading for reading in new_readings[HOME_PUMP] if "backlog" in reading["text"]]
     assert [reading["message_id"] for reading in backlog] == answers["backlog_ids"]
     for controller_id in CONTROLLERS:
-        owner, other = (BORROWER, HOME_PUMP) if controller_id == LENT else (HOME_PUMP, BORROWER)
+        owner, other = (
+            (TEMPORARY_PUMP, HOME_PUMP) if controller_id == MOVED else (HOME_PUMP, TEMPORARY_PUMP)
+        )
         expected = BACKLOG * (controller_id == BACKLOGGED) + make_readings(controller_id, "new")
         assert list_texts(new_readings[owner], controller_id) == expected
         assert list_texts(new_readings[other], controller_id) == []
@@ -138,21 +140,21 @@ def test_queued_closes_and_messages_arrive_and_queued_opens_never_run(local_mesh
 
 
 def test_controller_refuses_the_released_request_id_of_an_applied_open(local_mesh):
-    upgrade_nodes(local_mesh, BORROWER, *CONTROLLERS)
+    upgrade_nodes(local_mesh, TEMPORARY_PUMP, *CONTROLLERS)
     local_mesh.start_nodes(HOME_PUMP)  # With an empty disk.
     deliver_readings(local_mesh, BACKLOGGED, [b"contact"])
     wait_until(lambda: submit_request(local_mesh, "applied open")["state"] == "duplicate")
     assert not local_mesh.connect_client(BACKLOGGED).call_method("valve_state")["open"]
 
 
-def test_emptied_borrower_gets_only_the_readings_of_its_loans(local_mesh):
+def test_emptied_temporary_pump_gets_only_the_readings_of_its_assignments(local_mesh):
     upgrade_nodes(local_mesh, HOME_PUMP, *CONTROLLERS)
-    local_mesh.start_nodes(BORROWER)
-    expected = make_phases(LENT, "during", "after") + make_phases(RETURNED, "during")
+    local_mesh.start_nodes(TEMPORARY_PUMP)
+    expected = make_phases(MOVED, "during", "after") + make_phases(RETURNED, "during")
 
     def list_readings():
-        with closing(local_mesh.connect_client(BORROWER)) as borrower:
-            return sorted(payload for payload in borrower.read_inbox() if b" " in payload[:2])
+        with closing(local_mesh.connect_client(TEMPORARY_PUMP)) as temporary_pump:
+            return sorted(payload for payload in temporary_pump.read_inbox() if b" " in payload[:2])
 
     wait_until(lambda: len(list_readings()) >= len(expected))
     assert list_readings() == sorted(expected)
@@ -161,9 +163,9 @@ def test_emptied_borrower_gets_only_the_readings_of_its_loans(local_mesh):
 def test_pump_starts_from_the_released_backup(local_mesh, answers):
     shutil.copytree(local_mesh.network / "backup", local_mesh.get_data_directory(HOME_PUMP))
     local_mesh.start_nodes(HOME_PUMP)
-    upgrade_nodes(local_mesh, BORROWER, *CONTROLLERS)
+    upgrade_nodes(local_mesh, TEMPORARY_PUMP, *CONTROLLERS)
     deliver_new_readings(local_mesh)
     released = answers["pumps"][str(HOME_PUMP)]["readings"]
     readings = query_pump(local_mesh, HOME_PUMP)["readings"]
     assert_same_fields(readings[: len(released)], released)
-    assert len(readings) == len(released) + len(BACKLOG) + 3 * len(make_readings(LENT, "new"))
+    assert len(readings) == len(released) + len(BACKLOG) + 3 * len(make_readings(MOVED, "new"))

@@ -16,7 +16,13 @@ from station import test_station_mqtt
 from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 from paho.mqtt.client import Client as MqttClient
 from station.test_station_bridge_faults import publish_valve_command
-from station.test_station_http_delays import OPEN, VALVE_PATH, pause_process, read_response, start_post
+from station.test_station_http_delays import (
+    OPEN,
+    VALVE_PATH,
+    pause_process,
+    read_response,
+    start_post,
+)
 
 broker = test_station_mqtt.broker
 VALVE_TOPIC = f"{test_station_mqtt.DEVICE_TOPIC}/command/valve"

@@ -25,7 +25,7 @@ def test_successor_does_not_reuse_the_cursors_of_the_pump_that_it_replaces(
     assert sorted(line.split()[-1] for line in lines) == ["new", "new", "old"]
 
 
-def test_retry_after_the_end_of_a_loan_returns_the_stored_command(
+def test_retry_after_the_end_of_an_assignment_returns_the_stored_command(
     local_mesh, run_fieldmesh, run_on_node
 ):
     def move_controllers(*options):

@@ -6,8 +6,8 @@
 
 #include "authority/order_ledger.h"
 #include "host/order_ids.h"
-#include "support/mesh/node_device.h"
 #include "radio/random.h"
+#include "support/mesh/node_device.h"
 
 namespace fieldmesh::test {
 namespace {

@@ -205,7 +205,7 @@ TEST_F(DisseminationAttackTest, HonestLinkAgreesAlthoughInsidersHaveUsedUpItsQuo
   for (; !keys.empty(); keys.pop_back()) {
     for (int offer_count = 0; offer_count < 2; ++offer_count) {
       (keys.size() % 2 == 0 ? insider : accomplice).offer_key(relay, state, keys.back());
-      mesh.run_for(kKeySettlingTime + 500ms);
+      mesh.run_for(kKeyStabilizationTime + 500ms);
     }
     ASSERT_EQ(relay.get_status().key_commitment, keys.back().commitment);
   }

@@ -3,11 +3,11 @@
 
 #include <deque>
 
+#include "core/epoch/duty_fixture.h"
 #include "core/epoch/revocation_log.h"
 #include "core/wire/codec.h"
-#include "core/epoch/duty_fixture.h"
-#include "support/mesh/test_mesh.h"
 #include "radio/random.h"
+#include "support/mesh/test_mesh.h"
 #include "support/storage/flash_faults.h"
 
 namespace fieldmesh::test {

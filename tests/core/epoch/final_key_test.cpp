@@ -20,7 +20,7 @@ class FinalKeyTest : public testing::Test {
     ASSERT_TRUE(device.get_node().submit_order(order));
     mesh.run_for(10s);
   }
-  /// Offers, until it would have settled, a key whose commitment beats that of every other.
+  /// Offers, until it would have completed, a key whose commitment beats that of every other.
   KeyCommitment offer_better_key() {
     const RevocationState state = leaf.get_status().state;
     const KeyCommitment rank_to_beat =
@@ -33,7 +33,7 @@ class FinalKeyTest : public testing::Test {
     }
     for (int offer_count = 0; offer_count < 3; ++offer_count) {
       insider.offer_key(leaf, state, key);
-      mesh.run_for(2 * kKeySettlingTime);
+      mesh.run_for(2 * kKeyStabilizationTime);
     }
     return key.commitment;
   }

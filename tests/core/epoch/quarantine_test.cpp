@@ -79,7 +79,7 @@ TEST_F(QuarantineTest, ListedRelayIsServedAlthoughTheControllerBehindItKeepsItsS
   EXPECT_TRUE(relay.get_node().read_inbox({}));
 }
 
-TEST_F(QuarantineTest, ListedRelayIsServedWhileTheControllerBehindItIsLent) {
+TEST_F(QuarantineTest, ListedRelayIsServedWhileTheControllerBehindItIsReassigned) {
   ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("reading")));
   mesh.run_for(30s);
   const auto order = mesh.authority.sign_assignments({{leaf.id, kSecondMeshPumpId}});
@@ -182,7 +182,7 @@ TEST_F(QuarantineTest, EmptiedPumpWaitsForASecondNodeUnlessItHearsItsOnlyListedC
   mesh.disconnect_devices(relay.id, leaf.id);
   ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("before the loss")));
   mesh.run_for(60s);
-  // In the second list, `relay` is a borrowed controller.
+  // In the second list, `relay` is a temporarily assigned controller.
   for (const NodeId listed_pump_id : {pump.id, kSecondMeshPumpId}) {
     pump.flash = {};
     pump.get_pump_store() = {};

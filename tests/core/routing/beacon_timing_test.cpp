@@ -5,7 +5,7 @@
 namespace fieldmesh::test {
 namespace {
 
-/// A settled chain in low power: pump, relay, leaf.
+/// A completed chain in low power: pump, relay, leaf.
 class BeaconTimingTest : public testing::Test {
  protected:
   static constexpr NodeId kRelay{2};

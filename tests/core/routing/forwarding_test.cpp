@@ -151,9 +151,9 @@ TEST_F(ForwardingTest, PumpSearchesForAPathThatANewNeighborHasRemoved) {
 
 TEST_F(ForwardingTest, CommandPassesARevokedRelayBeyondTheFirstSearchRadius) {
   NodeDevice& relay = add_chain(pump, 1);
-  NodeDevice& orphan = add_chain(relay, 1);
-  NodeDevice& leaf = add_chain(orphan, 2);
-  add_bypass_beyond_search_radius(pump, orphan);
+  NodeDevice& child = add_chain(relay, 1);
+  NodeDevice& leaf = add_chain(child, 2);
+  add_bypass_beyond_search_radius(pump, child);
   open_streams(leaf);
   drop_upward_packets(leaf);
   ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(relay.id)));
@@ -164,13 +164,13 @@ TEST_F(ForwardingTest, CommandPassesARevokedRelayBeyondTheFirstSearchRadius) {
 TEST_F(ForwardingTest, CommandPassesADistantDeadRelayBeyondTheFirstSearchRadius) {
   NodeDevice& upstream = add_chain(pump, 2);
   NodeDevice& relay = add_chain(upstream, 1);
-  NodeDevice& orphan = add_chain(relay, 1);
-  NodeDevice& leaf = add_chain(orphan, 2);
-  add_bypass_beyond_search_radius(upstream, orphan);
+  NodeDevice& child = add_chain(relay, 1);
+  NodeDevice& leaf = add_chain(child, 2);
+  add_bypass_beyond_search_radius(upstream, child);
   open_streams(leaf);
   mesh.disconnect_devices(relay.id, upstream.id);
-  mesh.disconnect_devices(relay.id, orphan.id);
-  send_message(orphan, pump);
+  mesh.disconnect_devices(relay.id, child.id);
+  send_message(child, pump);
   ASSERT_TRUE(run_until_stored(pump, 2, 20s));
   expect_command_before_any_upward_packet(leaf);
 }

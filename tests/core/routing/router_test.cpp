@@ -84,25 +84,25 @@ TEST_F(RouterTest, OnlyRequestsForOtherPumpsHaveARateLimit) {
   EXPECT_EQ(count_forwarded_requests(kMeshPumpId), 50U);
 }
 
-TEST(RouteRenewal, OnlyABeaconThatStartsAtASampleClaimsAPhase) {
+TEST(RouteRefresh, OnlyABeaconThatStartsAtASampleClaimsAPhase) {
   RelayMesh test(PowerMode::kLow);
   NodeDevice& pump = test.mesh.add_device<NodeDevice>(kMeshPumpId, {kRelayId});
   test.mesh.run_for(30s);
-  std::set<bool> renewal_flags;
+  std::set<bool> route_refresh_flags;
   test.relay.on_transmit = [&](const TransmitRequest& request) {
     const Frame frame = parse_frame(request.frames[0]).value();
     if (frame.header.type != FrameType::kBeacon) return;
-    const bool is_renewal = parse_beacon(frame).value().is_renewal;
-    renewal_flags.insert(is_renewal);
-    EXPECT_NE(is_renewal, request.start.has_value());
+    const bool is_route_refresh = parse_beacon(frame).value().is_route_refresh;
+    route_refresh_flags.insert(is_route_refresh);
+    EXPECT_NE(is_route_refresh, request.start.has_value());
   };
   ASSERT_TRUE(pump.get_node().submit_order(test.mesh.sign_revocation(test.child.id)));
   test.mesh.run_for(20s);
-  EXPECT_EQ(renewal_flags.size(), 2U);
+  EXPECT_EQ(route_refresh_flags.size(), 2U);
 }
 
 /// pump - 2 - 3 - ... - 12, and at the far end a sinkhole whose false route reaches half of them.
-TEST(RouteRenewal, ReplacesTheRoutesOfARevokedSinkholeWithoutItsRetraction) {
+TEST(RouteRefresh, ReplacesTheRoutesOfARevokedSinkholeWithoutItsRetraction) {
   constexpr std::uint32_t kLastId = 12;
   TestMesh mesh;
   NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);

@@ -246,7 +246,7 @@ std::vector<LogPosition> list_positions(MemoryFlash& flash, FlashRegion region) 
   return positions;
 }
 
-/// Sends, settles and receives `count` messages. Settlements lag by more than a page.
+/// Sends, completes and receives `count` messages. Completions lag by more than a page.
 void exchange_messages(MemoryFlash& flash, MessageStoreModel& model, std::size_t count) {
   PageMap pages(flash);
   FlashMessageStore store(pages);
@@ -362,7 +362,7 @@ TEST(CorruptHeaderTest, FullRingOfUnreadMessagesKeepsEveryPageOfUnknownLap) {
   }
 }
 
-TEST(CorruptHeaderTest, DiscardedMessagesAreNotNewerThanTheirSettlements) {
+TEST(CorruptHeaderTest, DiscardedMessagesAreNotNewerThanTheirCompletions) {
   MemoryFlash flash;
   MessageStoreModel model;
   PageMap pages(flash);

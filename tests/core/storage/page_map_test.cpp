@@ -26,7 +26,7 @@ struct Stores {
     if (to_underlying(messages.get_outbox_range().end) % kTimeAnchorInterval == 0)
       time.anchor.emplace();
     ASSERT_TRUE(messages.append_outbox(kModelStream, {}, make_payload(1, size), time));
-    ASSERT_TRUE(messages.settle_outbox(MessageState::kAcknowledged));
+    ASSERT_TRUE(messages.complete_outbox(MessageState::kAcknowledged));
   }
   void receive_message(MessageKind kind, std::size_t size) {
     const InboxCursor cursor = messages.get_last_inbox_cursor();

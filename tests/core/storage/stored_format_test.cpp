@@ -65,7 +65,7 @@ TEST(StoredFormatTest, Messages) {
   FlashMessageStore store(flash);
   ASSERT_TRUE(store.append_outbox(kId.stream, MessageKind::kApplication, to_bytes("hi"),
                                   {0xABC, TimeAnchor{Uptime{0x1ABC}, PumpTime{0x0102030405}}}));
-  ASSERT_TRUE(store.settle_outbox(MessageState::kAcknowledged));
+  ASSERT_TRUE(store.complete_outbox(MessageState::kAcknowledged));
   ASSERT_TRUE(store.save_inbox_marks(InboxMarks(std::array{InboxMark{kId}})));
   ASSERT_TRUE(store.append_inbox(NodeId{3}, kId, MessageKind::kValve, to_bytes("hi")));
   ASSERT_TRUE(store.save_valve_record(ValveRecord(to_bytes("v"))));

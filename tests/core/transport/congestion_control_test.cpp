@@ -15,7 +15,7 @@ class SendWindowTest : public SessionTest {
     window.record_progress(size);
     return size;
   }
-  std::size_t measure_settled_size(Duration round_trip) {
+  std::size_t measure_converged_size(Duration round_trip) {
     for (int count = 0; count < 8; ++count) exchange_window(round_trip);
     return exchange_window(round_trip);
   }
@@ -31,19 +31,19 @@ class SendWindowTest : public SessionTest {
 };
 
 TEST_F(SendWindowTest, ShrinksWithQueueingAndGrowsWithout) {
-  EXPECT_EQ(measure_settled_size(6s), kMinWindowSize);
+  EXPECT_EQ(measure_converged_size(6s), kMinWindowSize);
   exchange_window(1s);
   EXPECT_EQ(exchange_window(1s), kInitialWindowSize);
-  EXPECT_EQ(measure_settled_size(1s), kMaxWindowSize);
+  EXPECT_EQ(measure_converged_size(1s), kMaxWindowSize);
 }
 
 TEST_F(SendWindowTest, LongRouteIsNotQueueing) {
   path.settings.route_cost = 200;
-  EXPECT_EQ(measure_settled_size(20s), kMaxWindowSize);
+  EXPECT_EQ(measure_converged_size(20s), kMaxWindowSize);
 }
 
 TEST_F(SendWindowTest, QueueingDoesNotSlowTheClientsOwnRate) {
-  measure_settled_size(6s);
+  measure_converged_size(6s);
   for (std::size_t count = 0; count < kMaxWindowSize; ++count) {
     offer_message(1s);
     ASSERT_TRUE(window.has_room());
@@ -54,7 +54,7 @@ TEST_F(SendWindowTest, QueueingDoesNotSlowTheClientsOwnRate) {
 }
 
 TEST_F(SendWindowTest, OvertakingInQueuesProvesALossOnlyAroundAPathChange) {
-  measure_settled_size(10s);
+  measure_converged_size(10s);
   window.record_send();
   environment.now += 20s;
   EXPECT_FALSE(window.is_loss_proven(1s));
@@ -262,7 +262,7 @@ TEST_F(SegmentPriorityTest, UndiscardableRetriesBackOff) {
 }
 
 TEST_F(SendWindowTest, StateChangeShortensTheTimeoutOfASlowPath) {
-  measure_settled_size(30s);
+  measure_converged_size(30s);
   window.record_send();
   window.handle_path_change(kRotationRecoveryTime);
   EXPECT_LT(window.get_deadline(), controller.get_time() + 4s);

@@ -167,7 +167,7 @@ TEST(FlashMessageStoreTest, RefusedReadingDoesNotReappearAfterAnInboxWrite) {
 
 class FullOutboxTest : public testing::TestWithParam<std::size_t> {};
 
-TEST_P(FullOutboxTest, RefusesMessagesButReceivesAndSettles) {
+TEST_P(FullOutboxTest, RefusesMessagesButReceivesAndCompletes) {
   auto [flash, model] = make_wrapped_image(0);
   FlashMessageStore store(flash);
   while (model.apply_action(store, Action::kSend, GetParam())) continue;

@@ -23,24 +23,24 @@ std::size_t count_queued(const OutboxLog& log) {
   return log.get_range().end - log.get_range().first_queued;
 }
 
-void settle_readings(OutboxLog& log, std::size_t max_count) {
+void complete_readings(OutboxLog& log, std::size_t max_count) {
   for (max_count = std::min(max_count, count_queued(log)); max_count > 0; --max_count)
-    ASSERT_TRUE(log.settle_message(MessageState::kAcknowledged));
+    ASSERT_TRUE(log.complete_message(MessageState::kAcknowledged));
 }
 
-/// The parameter is the number of settlements per 4 readings, between two outages.
+/// The parameter is the number of completions per 4 readings, between two outages.
 class OutboxCapacityTest : public testing::TestWithParam<std::size_t> {};
 
 INSTANTIATE_TEST_SUITE_P(DrainRates, OutboxCapacityTest, testing::Values(1, 3, 4, 6, 12, 5000));
 
-TEST_P(OutboxCapacityTest, HoldsTenHoursQueuedOrSettled) {
+TEST_P(OutboxCapacityTest, HoldsTenHoursQueuedOrCompleted) {
   MemoryFlash flash;
   OutboxLog log(flash);
   for (std::size_t round = 0; round < 20; ++round) {
     while (append_reading(log)) continue;
     ASSERT_GE(count_queued(log), kMinReadingCount) << "round " << round;
     for (std::size_t step = 0; step < 41 * round + 7; ++step) {
-      settle_readings(log, GetParam());
+      complete_readings(log, GetParam());
       ASSERT_GE(log.get_range().end - log.get_range().oldest, kMinReadingCount);
       for (int count = 0; count < 4; ++count)
         ASSERT_TRUE(append_reading(log) || count_queued(log) >= kMinReadingCount);
@@ -48,7 +48,7 @@ TEST_P(OutboxCapacityTest, HoldsTenHoursQueuedOrSettled) {
   }
 }
 
-TEST(OutboxLogTest, EachSettledMessageKeepsItsState) {
+TEST(OutboxLogTest, EachCompletedMessageKeepsItsState) {
   MemoryFlash flash;
   OutboxLog log(flash);
   constexpr std::array kStates{MessageState::kAcknowledged, MessageState::kFailed,
@@ -56,7 +56,7 @@ TEST(OutboxLogTest, EachSettledMessageKeepsItsState) {
   for (std::uint32_t sequence = 0; sequence < 2200; ++sequence) {
     ASSERT_TRUE(append_reading(log, StreamId{sequence / 500}));
     if (sequence < 30) continue;
-    ASSERT_TRUE(log.settle_message(kStates[(sequence - 30) % 3]));
+    ASSERT_TRUE(log.complete_message(kStates[(sequence - 30) % 3]));
   }
   const OutboxLog reloaded(flash);
   ASSERT_EQ(reloaded.get_range().first_queued, SequenceNumber{2170});
@@ -74,7 +74,7 @@ TEST(OutboxLogTest, RunsEndAtAnotherSeriesAndAtEvictedMessages) {
   for (std::uint32_t sequence = 0; sequence < 1500; ++sequence) {
     const StreamId stream{to_underlying(kSeries) + sequence / 100};
     ASSERT_TRUE(append_reading(log, sequence < 1400 ? stream : kOtherSeries));
-    settle_readings(log, 1);
+    complete_readings(log, 1);
   }
   const auto [oldest, first_queued, end] = log.get_range();
   EXPECT_EQ(log.find_run({}, end).stream, kUnknownStream);
@@ -84,7 +84,7 @@ TEST(OutboxLogTest, RunsEndAtAnotherSeriesAndAtEvictedMessages) {
   EXPECT_EQ(log.find_run(SequenceNumber{1400}, SequenceNumber{1450}).end, SequenceNumber{1450});
 }
 
-RC_GTEST_PROP(OutboxLogTest, FaultsLoseNoMessageOrSettlementAndInventNoLoss, ()) {
+RC_GTEST_PROP(OutboxLogTest, FaultsLoseNoMessageOrCompletionAndInventNoLoss, ()) {
   MemoryFlash flash;
   std::uint32_t end = 0;
   std::uint32_t first_queued = 0;
@@ -95,7 +95,7 @@ RC_GTEST_PROP(OutboxLogTest, FaultsLoseNoMessageOrSettlementAndInventNoLoss, ())
     bool is_outcome_unknown = false;
     while (!flash.has_lost_power()) {
       if (first_queued < end && *rc::gen::arbitrary<bool>()) {
-        first_queued += log.settle_message(MessageState::kAcknowledged) ? 1 : 0;
+        first_queued += log.complete_message(MessageState::kAcknowledged) ? 1 : 0;
       } else if (const auto id = append_reading(log)) {
         ++end;
         is_outcome_unknown = false;
@@ -140,17 +140,17 @@ TEST(OutboxLogTest, MessageRefusedWithStorageFailureNeverAppears) {
   EXPECT_EQ(errors, (std::set{SendError::kStorageFailure, SendError::kOutcomeUnknown}));
 }
 
-TEST(OutboxLogTest, FullOutboxSettlesAfterFailedAppendsHaveUsedItsReserve) {
+TEST(OutboxLogTest, FullOutboxCompletesAfterFailedAppendsHaveUsedItsReserve) {
   MemoryFlash flash;
   OutboxLog log(flash);
   while (append_reading(log)) continue;
   finish_maintenance(log);
   for (int count = 0; count < 600 && count_queued(log) >= kMinReadingCount; ++count) {
     flash.inject_io_errors(0, count == 300 ? 0 : 1);
-    std::ignore = log.settle_message(MessageState::kAcknowledged);
+    std::ignore = log.complete_message(MessageState::kAcknowledged);
   }
   flash.inject_io_errors(0, 0);
-  settle_readings(log, SIZE_MAX);
+  complete_readings(log, SIZE_MAX);
   EXPECT_TRUE(append_reading(log));
 }
 
@@ -173,7 +173,7 @@ TEST(OutboxLogTest, BurstBeforeTheLastMarkerKeepsEveryNumber) {
   }
 }
 
-TEST(OutboxLogTest, CorruptMarkerByteSettlesNothingAndACorruptBitUndoesNothing) {
+TEST(OutboxLogTest, CorruptMarkerByteCompletesNothingAndACorruptBitUndoesNothing) {
   MemoryFlash initial;
   OutboxLog log(initial);
   for (int count = 0; count < 2; ++count) ASSERT_TRUE(append_reading(log));
@@ -186,7 +186,7 @@ TEST(OutboxLogTest, CorruptMarkerByteSettlesNothingAndACorruptBitUndoesNothing) 
   };
   for (unsigned index = 0; index < 256 * kCommitMarkerBytes; ++index)
     ASSERT_EQ(load_first_queued(index / 256, index % 256), SequenceNumber{0}) << index;
-  settle_readings(log, 2);
+  complete_readings(log, 2);
   for (unsigned bit = 0; bit < 31; ++bit)
     ASSERT_EQ(load_first_queued(bit / 8, 0x80U >> bit % 8), SequenceNumber{2}) << bit;
 }
@@ -204,7 +204,7 @@ TEST(OutboxLogTest, LongCorruptTailCostsFewScans) {
   EXPECT_LT(flash.get_counters().read_byte_count - read_byte_count, 200 * records.get_end());
 }
 
-TEST(OutboxLogTest, GapOfAnyLengthCostsOneScanAndOneSettlement) {
+TEST(OutboxLogTest, GapOfAnyLengthCostsOneScanAndOneCompletion) {
   MemoryFlash flash;
   for (const std::uint32_t sequence : {0, 15'000}) {
     ByteBuffer<kMaxRecordPayloadBytes> record(
@@ -214,11 +214,11 @@ TEST(OutboxLogTest, GapOfAnyLengthCostsOneScanAndOneSettlement) {
         RecordLog(flash, kOutboxRegion, 1).append_record(RecordType::kOutboxMessage, record));
   }
   OutboxLog log(flash);
-  settle_readings(log, 1);
+  complete_readings(log, 1);
   const FlashCounters before = flash.get_counters();
   for (std::uint32_t sequence = 14'999; sequence > 0; --sequence)
     ASSERT_FALSE(log.read_message(SequenceNumber{sequence}));
-  ASSERT_TRUE(log.settle_message(MessageState::kFailed));
+  ASSERT_TRUE(log.complete_message(MessageState::kFailed));
   EXPECT_LT(flash.get_counters().read_byte_count - before.read_byte_count, kFlashPageBytes);
   EXPECT_EQ(log.get_range().first_queued, SequenceNumber{15'000});
   EXPECT_EQ(OutboxLog(flash).read_message(SequenceNumber{15'000}).value().state,

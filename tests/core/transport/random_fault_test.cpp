@@ -1,5 +1,6 @@
-// Seeded random faults on both disks and on the path, then a phase without faults that must settle.
-// For a longer campaign, run with --gtest_shuffle --gtest_repeat=N: each iteration has new seeds.
+// Seeded random faults on both disks and on the path, then a phase without faults that must
+// complete. For a longer campaign, run with --gtest_shuffle --gtest_repeat=N: each iteration has
+// new seeds.
 #include "support/transport/testbed.h"
 
 namespace fieldmesh::test {
@@ -63,7 +64,7 @@ class Campaign : Testbed {
     // An idle controller notices the pump's last disk loss with its next keepalive.
     run_for(3min);
     check_order();
-    check_settlement();
+    check_completion();
   }
 
  private:
@@ -127,7 +128,7 @@ class Campaign : Testbed {
     EXPECT_PRED1(is_strictly_increasing, controller.read_numbers());
   }
 
-  void check_settlement() {
+  void check_completion() {
     EXPECT_EQ(controller.transport->get_queued_count(), 0);
     EXPECT_EQ(pump.transport->get_queued_count(), 0);
     EXPECT_FALSE(controller.is_valve_open);

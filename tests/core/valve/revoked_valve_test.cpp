@@ -43,7 +43,7 @@ TEST_F(RevokedValveTest, ValveIsClosedAtOnceIfTheRevocationIsLongAfterTheBoot) {
   EXPECT_EQ(get_stored_position(), ValvePosition::kClosed);
 }
 
-TEST_F(RevokedValveTest, ValveStaysUnknownIfABorrowerMayStillCommandIt) {
+TEST_F(RevokedValveTest, ValveStaysUnknownIfATemporaryPumpMayStillCommandIt) {
   path.settings.is_reachable = false;
   for (const AssignmentMap& table : {AssignmentMap{{kPumpId, NodeId{9}}}, AssignmentMap{}})
     pump.apply_order(environment.authority.sign_assignments(table, {}).value());

@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 
-#include "support/check_names.h"
 #include "core/wire/codec.h"
 #include "harness/audit/frame_audit.h"
 #include "harness/audit/loop_audit.h"
 #include "harness/audit/nonce_audit.h"
+#include "support/check_names.h"
 
 namespace fieldmesh::harness {
 namespace {

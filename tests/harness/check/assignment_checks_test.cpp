@@ -18,7 +18,7 @@ std::string make_move_scenario(std::string_view action, const std::string& later
 void deliver_at_new_pump(ScriptedRun& run, double time_s, Offer offer) {
   offer.destination = run.get_index(2);
   run.deliver_message(time_s, offer);
-  run.settle_message(time_s, offer);
+  run.complete_message(time_s, offer);
 }
 
 TEST(Assignment, NewPumpMayStoreAReadingOnlyAfterTheOrder) {
@@ -94,7 +94,7 @@ TEST(Assignment, PumpThatWasRevokedLongBeforeExcusesNoUnorderedReading) {
   ScriptedRun run(make_move_scenario("revoke"));
   Offer reading = run.send_message(100, 3);
   reading.destination = run.get_index(2);
-  run.settle_message(101, reading);
+  run.complete_message(101, reading);
   run.deliver_message(102, reading, MessageKind::kUnordered);
   EXPECT_THAT(run.list_failed_checks(), testing::Contains("send_order"));
 }
@@ -105,7 +105,7 @@ TEST(Assignment, QueuedReadingMustReachASuccessorInOrder) {
   deliver_at_new_pump(run, 21, run.send_message(20, 3));
   queued_reading.destination = run.get_index(2);
   run.deliver_message(22, queued_reading, MessageKind::kUnordered);
-  run.settle_message(23, queued_reading);
+  run.complete_message(23, queued_reading);
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("send_order"));
 }
 
@@ -175,7 +175,7 @@ TEST(Assignment, ReadingIsDueOnlyOnceTheOrderCanReachItsController) {
 TEST(Assignment, ExcusesNoCommandThatFailedBeforeIt) {
   const auto list_failed_checks = [](double failure_s) {
     ScriptedRun run(make_move_scenario("assign"));
-    run.settle_message(failure_s, run.send_message(5, 1, 3), MessageState::kFailed);
+    run.complete_message(failure_s, run.send_message(5, 1, 3), MessageState::kFailed);
     return run.list_failed_checks();
   };
   EXPECT_THAT(list_failed_checks(9), ElementsAre("no_loss"));
@@ -187,13 +187,13 @@ TEST(Assignment, ExcusesNoSkippedCommand) {
   run.send_message(1, 1, 3);
   const Offer later_command = run.send_message(2, 1, 3);
   run.deliver_message(3, later_command);
-  run.settle_message(3, later_command);
+  run.complete_message(3, later_command);
   EXPECT_THAT(run.list_failed_checks(), testing::Contains("no_loss"));
 }
 
 TEST(Assignment, ExcusesNoFailedCommandOfTheNewPump) {
   ScriptedRun run(make_move_scenario("assign"));
-  run.settle_message(11, run.send_message(10.5, 2, 3), MessageState::kFailed);
+  run.complete_message(11, run.send_message(10.5, 2, 3), MessageState::kFailed);
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
 }
 
@@ -202,7 +202,7 @@ TEST(Assignment, ReadingsWaitEvenIfARevokedPumpHasNoSuccessorYet) {
       make_move_scenario("assign", format_event(11, "revoke", "nodes = [2]\nvia = [3]")));
   const Offer offer = run.send_message(12, 3);
   EXPECT_THAT(run.list_failed_checks(), IsEmpty());
-  run.settle_message(13, offer, MessageState::kFailed);
+  run.complete_message(13, offer, MessageState::kFailed);
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
 }
 
@@ -213,7 +213,7 @@ TEST(Assignment, ExtendsNoDeadlineAtAnUninvolvedPump) {
       )" + format_event(10, "assign", "nodes = [1]\npump_id = 2\nvia = [2]"));
     const Offer offer = run.send_message(11, controller_id, pump_id);
     run.deliver_message(45, offer);
-    run.settle_message(45, offer);
+    run.complete_message(45, offer);
     return run.list_failed_checks();
   };
   EXPECT_THAT(list_failed_checks(5, 2), IsEmpty());

@@ -37,7 +37,7 @@ TEST(MessageIntegrity, FailsOnDeliveryOfRefusedMessage) {
 TEST(AcknowledgedStored, FailsOnAcknowledgementBeforeDelivery) {
   ScriptedRun run(make_line_scenario());
   const Offer offer = run.send_message(1, 2);
-  run.settle_message(2, offer);
+  run.complete_message(2, offer);
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("acknowledged_stored"));
   run.deliver_message(3, offer);
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("acknowledged_stored"));
@@ -49,7 +49,7 @@ TEST(AcknowledgedStored, UnreadMessageMustSurviveACrash) {
   ScriptedRun run(make_line_scenario(format_event(2.01, "kill", "nodes = [1]") +
                                      format_restart(20, 1, "keep")));
   const Offer offer = run.send_message(1, 2);
-  run.settle_message(2, offer);
+  run.complete_message(2, offer);
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("acknowledged_stored"));
   run.deliver_message(21, offer);
   EXPECT_THAT(run.list_failed_checks(), IsEmpty());
@@ -104,7 +104,7 @@ TEST(SendOrder, NeitherASingleRollbackNorAPauseExplainsAnUnorderedReading) {
     ScriptedRun run(make_line_scenario(events));
     const Offer offer = run.send_message(6, 2);
     run.deliver_message(12, offer, MessageKind::kUnordered);
-    run.settle_message(13, offer, MessageState::kUnordered);
+    run.complete_message(13, offer, MessageState::kUnordered);
     EXPECT_THAT(run.list_failed_checks(), ElementsAre("send_order")) << events;
   }
 }
@@ -115,7 +115,7 @@ TEST(SendOrder, AllowsAnUnorderedReadingOnlyUntilTheNewDiskHasAnAcknowledgement)
     run.exchange_message(exchange_s, 2);
     const Offer offer = run.send_message(send_s, 2);
     run.deliver_message(12, offer, MessageKind::kUnordered);
-    run.settle_message(13, offer, MessageState::kUnordered);
+    run.complete_message(13, offer, MessageState::kUnordered);
     return run.list_failed_checks();
   };
   EXPECT_THAT(list_failed_checks("empty", 1, 9), IsEmpty());
@@ -135,11 +135,11 @@ TEST(SendOrder, OnlyTheSamePumpsAcknowledgementProvesTheOrderOfANewDisk) {
     if (is_acknowledged_by_new_pump) {
       const Offer ordered = run.send_message(20, 3, 2);
       run.deliver_message(21, ordered);
-      run.settle_message(21, ordered);
+      run.complete_message(21, ordered);
     }
     const Offer offer = run.send_message(29, 3, 2);
     run.deliver_message(32, offer, MessageKind::kUnordered);
-    run.settle_message(33, offer, MessageState::kUnordered);
+    run.complete_message(33, offer, MessageState::kUnordered);
     return run.list_failed_checks();
   };
   EXPECT_THAT(list_failed_checks(false), IsEmpty());
@@ -158,7 +158,7 @@ TEST(NoLoss, ExemptsOnlyMessagesSentBeforeADiskLoss) {
   run.send_message(1, 2);
   run.exchange_message(6, 2);
   EXPECT_THAT(run.list_failed_checks(), IsEmpty());
-  run.settle_message(8, run.send_message(7, 2), MessageState::kFailed);
+  run.complete_message(8, run.send_message(7, 2), MessageState::kFailed);
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
 }
 
@@ -175,7 +175,7 @@ TEST(NoLoss, FailsOnAFailedReadingOfAReplacementDisk) {
   ScriptedRun run(
       make_line_scenario(format_restart(5, 2, "empty") + format_restart(10, 2, "keep")));
   run.exchange_message(1, 2);
-  run.settle_message(11, run.send_message(9, 2), MessageState::kFailed);
+  run.complete_message(11, run.send_message(9, 2), MessageState::kFailed);
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
 }
 
@@ -255,7 +255,7 @@ TEST(EventualDelivery, RequiresDeliveryAndAcknowledgement) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("eventual_delivery"));
   run.deliver_message(2, command);
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("eventual_delivery"));
-  run.settle_message(3, command);
+  run.complete_message(3, command);
   EXPECT_THAT(run.list_failed_checks(), IsEmpty());
 }
 
@@ -293,7 +293,7 @@ TEST(TrafficFlows, AnotherPumpsOverloadExemptsNoMessage) {
     const Offer offer = run.send_message(1, source, 2);
     if (is_delivered) {
       run.deliver_message(100, offer);
-      run.settle_message(101, offer);
+      run.complete_message(101, offer);
     }
     return run.list_failed_checks();
   };
@@ -323,22 +323,22 @@ TEST(EventualDelivery, OverloadedPumpMustMakeProgress) {
   EXPECT_THAT(run.list_failed_checks(), IsEmpty());
 }
 
-TEST(Drain, EndsWhenConnectedNodesHaveSettledMessagesAndKeys) {
+TEST(Drain, EndsWhenConnectedNodesHaveCompletedMessagesAndStableKeys) {
   ScriptedRun run(make_line_scenario("[traffic]\nreading_interval_s = 0\ncommands_per_s = 0\n" +
                                      format_event(190, "revoke", "nodes = [3]\nvia = [2]")));
   run.send_message(195, 5);
   const Offer offer = run.send_message(195, 2);
-  EXPECT_FALSE(run.get_run().is_settled(200s));
+  EXPECT_FALSE(run.get_run().is_quiescent(200s));
   run.deliver_message(196, offer);
-  run.settle_message(197, offer);
-  EXPECT_TRUE(run.get_run().is_settled(200s));
+  run.complete_message(197, offer);
+  EXPECT_TRUE(run.get_run().is_quiescent(200s));
 
   run.submit_order(190, 2, {3});
-  EXPECT_FALSE(run.get_run().is_settled(200s));
+  EXPECT_FALSE(run.get_run().is_quiescent(200s));
   run.adopt_key(191, {1, 2}, 1, {3});
-  EXPECT_FALSE(run.get_run().is_settled(200s));
+  EXPECT_FALSE(run.get_run().is_quiescent(200s));
   for (const NodeIndex node : {0, 1}) run.get_history().record_retirement(195s, node, Epoch{0});
-  EXPECT_TRUE(run.get_run().is_settled(200s));
+  EXPECT_TRUE(run.get_run().is_quiescent(200s));
 }
 
 }  // namespace

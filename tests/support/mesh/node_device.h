@@ -1,9 +1,9 @@
 #pragma once
 
 #include "core/controller_node.h"
-#include "support/mesh/test_mesh.h"
 #include "pump/memory_pump_store.h"
 #include "pump/pump_node.h"
+#include "support/mesh/test_mesh.h"
 
 namespace fieldmesh::test {
 

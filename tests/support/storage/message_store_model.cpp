@@ -15,7 +15,7 @@ bool MessageStoreModel::apply_action(MessageStore& store, Action action, std::si
           action == Action::kFail ? MessageState::kFailed : MessageState::kAcknowledged;
       if (size == 0 || first_queued == outbox.size()) return true;
       outbox[first_queued++].state = state;
-      return store.settle_outbox(state);
+      return store.complete_outbox(state);
     }
     case Action::kOpenStream:
       if (marks.full()) marks.erase(marks.begin());

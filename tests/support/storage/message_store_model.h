@@ -46,7 +46,7 @@ struct MessageStoreModel {
   };
 
   /// Applies the action to the model unconditionally, and returns whether `store` accepted it.
-  /// `size` is a payload size. A settlement does nothing if it is 0.
+  /// `size` is a payload size. A completion does nothing if it is 0.
   bool apply_action(MessageStore& store, Action action, std::size_t size);
   /// Returns the first difference from `store`, or an empty string. Compares at most
   /// `message_count` of the newest messages in each direction.

@@ -13,13 +13,13 @@ struct ReadingFixture : testing::Test, HolderTestbed {
     check_progress(pumps, controller);
   }
 
-  void lend_controller(std::size_t reading_count) {
-    move_controller(borrower);
+  void assign_controller(std::size_t reading_count) {
+    move_controller(temporary_pump);
     deliver_readings(reading_count);
     move_controller(pump);
   }
 
-  Pump& borrower = *pumps[1];
+  Pump& temporary_pump = *pumps[1];
   Pump& third_pump = *pumps[2];
 };
 

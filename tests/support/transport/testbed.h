@@ -221,7 +221,7 @@ class TestNode final : public Clock, private Observer {
         stored_.emplace(Reader(message->payload).read_u32(), message->kind);
     }
   }
-  void on_message_settled(NodeId destination, MessageId id, MessageState state) override {
+  void on_message_completed(NodeId destination, MessageId id, MessageState state) override {
     const auto entry = accepted.find(id);
     if (entry == accepted.end()) return;
     if (state == MessageState::kFailed) {

@@ -39,11 +39,11 @@ Json encode_detail(const InboxLoss& loss) {
 
 Json encode_detail(const client::Event& event) { return {{"type", "event"}, {"event", event}}; }
 
-Json encode_detail(const client::SettledEvent& settled) {
+Json encode_detail(const client::CompletedEvent& completed) {
   return {{"type", "await_reply"},
-          {"destination", settled.destination},
-          {"message_id", client::format_message_id(settled.message_id)},
-          {"state", client::get_state_name(settled.state)}};
+          {"destination", completed.destination},
+          {"message_id", client::format_message_id(completed.message_id)},
+          {"state", client::get_state_name(completed.state)}};
 }
 
 MessageId decode_message_id(const Json& json) {
@@ -75,8 +75,8 @@ Observation::Detail decode_detail(const std::string& type, const Json& json) {
   if (type == "inbox_loss") return InboxLoss{decode_time(json.at("read_time_us"))};
   if (type == "event") return json.at("event").get<client::Event>();
   if (type == "await_reply") {
-    return client::SettledEvent{json.at("destination"), decode_message_id(json),
-                                client::parse_message_state(json.at("state"))};
+    return client::CompletedEvent{json.at("destination"), decode_message_id(json),
+                                  client::parse_message_state(json.at("state"))};
   }
   throw std::invalid_argument("unknown entry type " + type);
 }

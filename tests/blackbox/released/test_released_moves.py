@@ -7,15 +7,15 @@ import pytest
 from released import released_data
 from support.local_mesh import wait_until
 from released.released_farm import create_station
-from released.released_loans import (
-    BORROWER,
+from released.released_moves import (
+    TEMPORARY_PUMP,
     CONTROLLERS,
-    LENDER,
-    LENT,
+    HOME_PUMP,
+    MOVED,
     PUMPS,
     READINGS_PER_PHASE,
     SUCCESSOR,
-    WRAPPED_LENT,
+    WRAPPED_MOVED,
     WRAPPED_REFILLED,
     deliver_phase,
     make_readings,
@@ -60,30 +60,33 @@ def make_phases(controller_id, *phases):
     return [payload for phase in phases for payload in make_readings(controller_id, phase)]
 
 
-def test_former_borrower_with_an_empty_disk_gets_only_its_own_readings(local_mesh):
-    upgrade_nodes(local_mesh, LENDER, SUCCESSOR, *CONTROLLERS)
-    local_mesh.start_nodes(BORROWER)
-    wait_until(lambda: read_readings(local_mesh, BORROWER, LENT) == make_readings(LENT, "during"))
-    wait_until(lambda: read_gaps(local_mesh, BORROWER))
+def test_former_temporary_pump_with_an_empty_disk_gets_only_its_own_readings(local_mesh):
+    upgrade_nodes(local_mesh, HOME_PUMP, SUCCESSOR, *CONTROLLERS)
+    local_mesh.start_nodes(TEMPORARY_PUMP)
+    expected = make_readings(MOVED, "during")
+    wait_until(lambda: read_readings(local_mesh, TEMPORARY_PUMP, MOVED) == expected)
+    wait_until(lambda: read_gaps(local_mesh, TEMPORARY_PUMP))
     deliver_phase(local_mesh, "new")
 
-    assert read_readings(local_mesh, LENDER, LENT) == make_phases(LENT, "before", "after", "new")
-    gaps = [read_gaps(local_mesh, pump_id) for pump_id in (LENDER, BORROWER, SUCCESSOR)]
-    assert gaps == [{}, {WRAPPED_LENT: READINGS_PER_PHASE}, {}]
+    expected = make_phases(MOVED, "before", "after", "new")
+    assert read_readings(local_mesh, HOME_PUMP, MOVED) == expected
+    gaps = [read_gaps(local_mesh, pump_id) for pump_id in (HOME_PUMP, TEMPORARY_PUMP, SUCCESSOR)]
+    assert gaps == [{}, {WRAPPED_MOVED: READINGS_PER_PHASE}, {}]
 
 
-def test_revoked_borrowers_readings_are_backfilled_or_counted(
+def test_revoked_temporary_pumps_readings_are_backfilled_or_counted(
     local_mesh, run_fieldmesh, run_on_node
 ):
     upgrade_nodes(local_mesh, *PUMPS, *CONTROLLERS)
     deliver_phase(local_mesh, "new")
-    local_mesh.stop_node(BORROWER)
-    run_on_node(LENDER, "submit", run_fieldmesh("replace", BORROWER, "--with=10", "--yes").stdout)
+    local_mesh.stop_node(TEMPORARY_PUMP)
+    order = run_fieldmesh("replace", TEMPORARY_PUMP, "--with=10", "--yes").stdout
+    run_on_node(HOME_PUMP, "submit", order)
 
-    expected = make_phases(LENT, "before", "after", "new", "during")
-    wait_until(lambda: read_readings(local_mesh, LENDER, LENT) == expected)
-    wait_until(lambda: read_gaps(local_mesh, LENDER))
-    assert read_gaps(local_mesh, LENDER) == {WRAPPED_LENT: READINGS_PER_PHASE}
+    expected = make_phases(MOVED, "before", "after", "new", "during")
+    wait_until(lambda: read_readings(local_mesh, HOME_PUMP, MOVED) == expected)
+    wait_until(lambda: read_gaps(local_mesh, HOME_PUMP))
+    assert read_gaps(local_mesh, HOME_PUMP) == {WRAPPED_MOVED: READINGS_PER_PHASE}
     assert read_gaps(local_mesh, SUCCESSOR) == {}
     assert read_readings(local_mesh, SUCCESSOR, WRAPPED_REFILLED) == make_phases(
         WRAPPED_REFILLED, "before", "during", "after", "new"
