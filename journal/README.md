@@ -39,6 +39,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [The last nodes of a rotation](late-adoptions.md)
 - [The time per hop of a rotation](rotation-per-hop.md)
 - [Where the lockout answer's seconds went](lockout-speed.md)
+- [Where the time of a rotation goes](where-the-time-goes.md)
 
 ## Radio, links and battery
 

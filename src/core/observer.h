@@ -46,6 +46,18 @@ class Observer {
   /// The key with `commitment` was wrapped for `neighbor`.
   virtual void on_key_wrapped(NodeId /*neighbor*/, const KeyCommitment& /*commitment*/) {}
 
+  // Trace events, from which a host can follow a confirmation or a summary hop by hop. `origin` and
+  // `serial` identify a packet.
+
+  /// A packet, relayed or the node's own, entered the packet queue.
+  virtual void on_packet_queued(NodeId /*origin*/, std::uint8_t /*serial*/, ByteView /*segment*/) {}
+  virtual void on_packet_received(NodeId /*origin*/, std::uint8_t /*serial*/,
+                                  ByteView /*segment*/) {}
+  /// A pump learned that `controller` holds the state of `epoch`.
+  virtual void on_state_confirmed(NodeId /*controller*/, Epoch /*epoch*/) {}
+  /// A pump signed or received the summary in which `pump` completes a rotation.
+  virtual void on_rotation_completed(NodeId /*pump*/) {}
+
  protected:
   ~Observer() = default;
 };

@@ -69,6 +69,8 @@ struct Measurements {
   std::array<std::uint64_t, kAttackNames.size()> attack_attempts{};
   /// Empty if the back end does not ask the pumps.
   std::optional<std::vector<LockoutAnswer>> lockout_answers;
+  /// The member `timing` of each traced rotation.
+  std::map<const Step*, nlohmann::ordered_json> rotation_timings;
   std::vector<StoredImage> stored_images;
   /// From the back end's own checks.
   std::vector<Violation> violations;

@@ -200,9 +200,15 @@ void PumpSession::handle_state_confirmation(const ConfirmationTag& tag) {
   if (!is_equal_constant_time(
           tag, compute_confirmation_tag(context_.crypto, record_->keys, state.digest)))
     return;
-  record_->epoch = confirmed_epoch_ = state.epoch;
-  record_->state_digest = state.digest;
+  confirmed_epoch_ = state.epoch;
+  record_state(state);
   writes_.stage_controller(controller_, *record_);
+}
+
+void PumpSession::record_state(const RevocationState& state) {
+  record_->epoch = state.epoch;
+  if (std::exchange(record_->state_digest, state.digest) != state.digest)
+    context_.observer.on_state_confirmed(controller_, state.epoch);
 }
 
 void PumpSession::record_contact(const UpHeader& header, const RevocationState& state) {
@@ -210,10 +216,7 @@ void PumpSession::record_contact(const UpHeader& header, const RevocationState& 
   record_->last_seen_at = context_.wall_clock.get_wall_time();
   if (!header.is_message()) record_->battery_percent = header.battery_percent;
   // A confirmation may overtake a segment of the previous state.
-  if (state.epoch >= confirmed_epoch_) {
-    record_->epoch = state.epoch;
-    record_->state_digest = state.digest;
-  }
+  if (state.epoch >= confirmed_epoch_) record_state(state);
   writes_.stage_controller(controller_, *record_);
   sender_.reset_backoff();
 }

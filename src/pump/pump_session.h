@@ -117,6 +117,7 @@ class PumpSession {
   /// Returns the id that the sender of a segment with `header` must have bound it to.
   MessageId get_expected_id(const UpHeader& header) const;
   std::optional<Payload> open_segment(const UpBinding& binding, ByteView segment);
+  void record_state(const RevocationState& state);
   void record_contact(const UpHeader& header, const RevocationState& state);
   void handle_control(const UpHeader& header, ByteView payload, const RevocationState& state);
   void handle_valve_status(const UpHeader& header, ByteView payload, const RevocationState& state);

@@ -80,7 +80,10 @@ void SummaryExchange::handle_summary(const SignedSummary& signed_summary) {
     has_new_ids_ = true;
   }
   report.digest = summary.digest;
-  if (summary.is_urgent) peer.completed_digest = summary.digest;
+  if (summary.is_urgent) {
+    peer.completed_digest = summary.digest;
+    context_.observer.on_rotation_completed(summary.pump_id);
+  }
   report.is_unconfirmed = summary.is_unconfirmed;
   const Duration age = get_time() - report.heard_at.value_or(get_time());
   report.clock_offset =

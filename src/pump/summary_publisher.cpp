@@ -267,6 +267,7 @@ void SummaryPublisher::publish_summary() {
   summary_.is_unconfirmed = context_.network.is_state_unconfirmed();
   summary_.is_urgent = std::exchange(is_result_due_, false);
   has_published_result_ |= summary_.is_urgent;
+  if (summary_.is_urgent) context_.observer.on_rotation_completed(summary_.pump_id);
   summary_.missing_ids = missing_ids_;
   freshness_.complete_summary(summary_);
   if (std::exchange(is_version_due_, false))

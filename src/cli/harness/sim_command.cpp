@@ -72,6 +72,8 @@ void add_sim_command(CLI::App& parent) {
       .add_flag("--pcap", options.records_pcap,
                 "Record every frame in air.pcap in the output directory")
       ->needs("--output");
+  command.add_flag("--timing", options.simulation.records_timing,
+                   "Report where the time of each rotation goes, phase by phase");
   command
       .add_option("--threads", options.simulation.max_thread_count,
                   "The most threads for a large field (default: one per core); the result does not "

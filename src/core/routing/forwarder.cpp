@@ -103,6 +103,7 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
     confirmer_.record_confirmable_packet(
         frame.sender, now + kConfirmationReplyTimeouts / 2 * environment_.get_reply_timeout());
   if (is_revoked(*packet)) return environment_.count_drop(DropReason::kRevoked);
+  environment_.observer.on_packet_received(packet->origin, packet->serial, packet->body);
   frame.sender.used_at = now;
   if (packet->has_backlog) links_.duty_cycle.stay_awake_for_exchange();
   wake_path(*packet, frame.sender);
@@ -230,6 +231,7 @@ void Forwarder::enqueue_packet(const Packet& packet) {
   // has just received a frame is not in an exchange of its own, so cancelling wastes no airtime.
   if (packet.origin != environment_.own_id && can_join_burst(packet))
     links_.transmitter.cancel_transmit();
+  environment_.observer.on_packet_queued(packet.origin, packet.serial, packet.body);
   queue_.push_packet(packet);
   transmit_at_ = {};
 }

@@ -122,6 +122,8 @@ Json describe_rotations(const Evidence& evidence, const TrafficReport& traffic,
   Json rotations = Json::array();
   for (const RotationTrace& trace : trace_rotations(evidence)) {
     rotations.push_back(describe_rotation(evidence, traffic, measurements, trace));
+    const auto timing = measurements.rotation_timings.find(trace.step);
+    if (timing != measurements.rotation_timings.end()) rotations.back()["timing"] = timing->second;
   }
   return rotations;
 }

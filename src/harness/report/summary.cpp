@@ -29,6 +29,42 @@ std::string format_rotation(const Json& rotation) {
       lockout.is_null() ? "" : fmt::format("; lockout after {:.2f} s", lockout.get<double>()));
 }
 
+/// Lists the activities by falling value, down to a fiftieth of the largest.
+std::string format_activities(const Json& values, double scale, std::string_view unit) {
+  std::vector<std::pair<double, std::string>> entries;
+  for (const auto& [name, value] : values.items()) entries.emplace_back(value, name);
+  std::ranges::sort(entries, std::greater{});
+  std::vector<std::string> parts;
+  for (const auto& [value, name] : entries) {
+    if (50 * value >= entries.front().first)
+      parts.push_back(fmt::format("{} {:.0f}{}", name, scale * value, unit));
+  }
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+void append_timing(const Json& timing, std::vector<std::string>& lines) {
+  for (const auto& [name, phase] : timing.items()) {
+    if (phase.is_null()) continue;
+    lines.push_back(
+        fmt::format("  {}: {} of {}; 50% after {:.3f} s, 90% after {:.3f} s, the last after {:.3f} "
+                    "s; limit {:.3f} s",
+                    name, get_number(phase, "/completed_count"), get_number(phase, "/count"),
+                    get_number(phase, "/p50_s"), get_number(phase, "/p90_s"),
+                    get_number(phase, "/last_s"), get_number(phase, "/limit_s")));
+    lines.push_back("    node time up to 90%: " +
+                    format_activities(phase.at("node_time_shares"), 100, "%"));
+    for (const auto& [key, label] :
+         {std::pair("head_path", "first 90%"), std::pair("tail_path", "last 10%"),
+          std::pair("last_path", "last")}) {
+      const Json& path = phase.at(key);
+      if (path.is_null()) continue;
+      lines.push_back(fmt::format("    path of the {}: from {:.3f} s over {} links; {}", label,
+                                  get_number(path, "/start_s"), get_number(path, "/link_count"),
+                                  format_activities(path.at("time_s"), 1000, " ms")));
+    }
+  }
+}
+
 std::string format_traffic(const Json& report, const char* kind) {
   const Json& traffic = report.at(kind);
   return fmt::format(
@@ -107,6 +143,7 @@ std::string format_summary(const Json& report) {
   const Json& rotations = report.at("rotations");
   for (std::size_t index = 0; index < std::min(rotations.size(), kMaxRotationLineCount); ++index) {
     lines.push_back(format_rotation(rotations[index]));
+    if (rotations[index].contains("timing")) append_timing(rotations[index].at("timing"), lines);
   }
   if (rotations.size() > kMaxRotationLineCount) {
     lines.push_back(fmt::format("and {} more rotations", rotations.size() - kMaxRotationLineCount));

@@ -5,6 +5,7 @@
 
 #include "core/platform/platform.h"
 #include "harness/sim/cost_model.h"
+#include "harness/sim/node_trace.h"
 #include "harness/sim/scheduler.h"
 #include "radio/local_clock.h"
 
@@ -25,12 +26,18 @@ class Cpu final : public Clock {
   }
 
   Instant get_time() override { return clock_.to_local_time(get_scenario_time()); }
+  /// The time of the simulation, which the CPU's own may be ahead of.
+  ScenarioTime get_event_time() const { return scheduler_.get_time(); }
   /// The time that the running handler has reached, or at which the CPU becomes idle.
   ScenarioTime get_scenario_time() const { return std::max(scheduler_.get_time(), busy_until_); }
   ScenarioTime to_scenario_time(Instant instant) const { return clock_.to_medium_time(instant); }
 
   const CostModel& get_costs() const { return costs_; }
-  void charge_time(Duration cost) {
+  /// Null unless a TimingRecorder traces the node.
+  NodeTrace* get_trace() const { return trace_; }
+  void set_trace(NodeTrace* trace) { trace_ = trace; }
+  void charge_time(Duration cost, Activity activity = Activity::kFlash) {
+    if (trace_ != nullptr) trace_->record_cpu_work(get_scenario_time(), cost, activity);
     busy_until_ = get_scenario_time() + cost;
     charged_time_ += cost;
   }
@@ -39,7 +46,7 @@ class Cpu final : public Clock {
     uncharged_time_ += cost / costs_.speedup;
     const Duration whole_time = std::chrono::floor<Duration>(uncharged_time_);
     uncharged_time_ -= whole_time;
-    charge_time(whole_time);
+    charge_time(whole_time, Activity::kComputing);
   }
   /// The charged time that has elapsed, over all boots.
   Duration get_busy_time() const {
@@ -69,6 +76,7 @@ class Cpu final : public Clock {
  private:
   Scheduler& scheduler_;
   const CostModel& costs_;
+  NodeTrace* trace_ = nullptr;
   radio::LocalClock clock_;  // Its boot_time is a ScenarioTime.
   ScenarioTime busy_until_;
   Duration charged_time_{};

@@ -1,5 +1,7 @@
 #include "harness/sim/node_client.h"
 
+#include "core/transport/state_confirmation.h"
+
 namespace fieldmesh::harness {
 namespace {
 
@@ -60,6 +62,8 @@ void NodeClient::answer_offer(std::list<Offer>::iterator entry,
 
 void NodeClient::submit_order(Node& firmware, const SignedOrder& order,
                               ScenarioTime hand_over_time) {
+  if (NodeTrace* trace = cpu_.get_trace())
+    trace->record_first_event(TraceEvent::Type::kOrderHeard, cpu_.get_scenario_time());
   if (!firmware.submit_order(order.bytes)) return;
   emit_report([hand_over_time, ids = order.ids](const ReportContext& context) {
     context.history.record_submit(hand_over_time, context.node, ids);
@@ -81,7 +85,10 @@ void NodeClient::read_inbox(Node& firmware) {
 }
 
 void NodeClient::report_state(const Node& firmware) {
-  emit_report([epoch = firmware.get_status().mesh.state.epoch](const ReportContext& context) {
+  const Epoch epoch = firmware.get_status().mesh.state.epoch;
+  if (NodeTrace* trace = cpu_.get_trace(); trace != nullptr && trace->is_current(epoch))
+    trace->record_first_event(TraceEvent::Type::kOrderStored, cpu_.get_scenario_time());
+  emit_report([epoch](const ReportContext& context) {
     context.audit.record_state(context.time, context.node, epoch);
   });
 }
@@ -116,7 +123,33 @@ void NodeClient::handle_power_loss() {
   }
 }
 
+void NodeClient::trace_event(TraceEvent::Type type, NodeId subject, std::optional<Epoch> epoch) {
+  NodeTrace* trace = cpu_.get_trace();
+  if (trace == nullptr || (epoch && !trace->is_current(*epoch))) return;
+  if (type == TraceEvent::Type::kKeyAdopted) {
+    // The handler may have stored the order too.
+    trace->record_first_event(TraceEvent::Type::kOrderStored, cpu_.get_scenario_time());
+  }
+  trace->record_event({.type = type, .subject = subject, .time = cpu_.get_scenario_time()});
+}
+
+void NodeClient::trace_packet(TraceEvent::Type type, NodeId origin, std::uint8_t serial,
+                              ByteView segment) {
+  NodeTrace* trace = cpu_.get_trace();
+  if (trace == nullptr || segment.empty()) return;
+  TraceEvent event{type, serial, origin, cpu_.get_scenario_time()};
+  if (get_segment_type(segment) == SegmentType::kStateConfirmations) {
+    for (std::size_t offset = kConfirmationHeaderBytes;
+         offset + kConfirmationEntryBytes <= segment.size(); offset += kConfirmationEntryBytes)
+      event.confirming_ids.push_back(Reader(segment.subspan(offset)).read_node_id());
+  }
+  trace->record_event(std::move(event));
+}
+
 void NodeClient::on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) {
+  // Each boot repeats the event.
+  if (std::exchange(adopted_commitment_, commitment) != commitment)
+    trace_event(TraceEvent::Type::kKeyAdopted, kNoNode, epoch);
   emit_report([epoch, commitment](const ReportContext& context) {
     context.history.record_epoch(context.time, context.node, epoch, commitment);
     context.audit.record_adoption(context.time, context.node, epoch, commitment);

@@ -47,8 +47,23 @@ class NodeClient final : public Observer {
   void on_frame_accepted(NodeId neighbor, Epoch epoch) override;
   void on_packet_forwarded(NodeId origin, NodeId destination, NodeId next_hop) override;
   void on_key_wrapped(NodeId neighbor, const KeyCommitment& commitment) override;
+  void on_packet_queued(NodeId origin, std::uint8_t serial, ByteView segment) override {
+    trace_packet(TraceEvent::Type::kPacketQueued, origin, serial, segment);
+  }
+  void on_packet_received(NodeId origin, std::uint8_t serial, ByteView segment) override {
+    trace_packet(TraceEvent::Type::kPacketReceived, origin, serial, segment);
+  }
+  void on_state_confirmed(NodeId controller, Epoch epoch) override {
+    trace_event(TraceEvent::Type::kStateConfirmed, controller, epoch);
+  }
+  void on_rotation_completed(NodeId pump) override {
+    trace_event(TraceEvent::Type::kRotationCompleted, pump);
+  }
 
  private:
+  /// Ignores the `epoch` of an earlier rotation.
+  void trace_event(TraceEvent::Type type, NodeId subject, std::optional<Epoch> epoch = {});
+  void trace_packet(TraceEvent::Type type, NodeId origin, std::uint8_t serial, ByteView segment);
   NodeId get_destination(const Offer& offer) const;
   void answer_offer(std::list<Offer>::iterator entry, tl::expected<MessageId, SendError> id);
   /// Submits `report` at the time that the CPU has reached. It may run later and on another thread,
@@ -69,6 +84,7 @@ class NodeClient final : public Observer {
   /// Consecutive revocations share an effect, because an order may have thousands.
   std::shared_ptr<std::vector<NodeId>> revoked_ids_;
   ScenarioTime revoked_at_{};
+  KeyCommitment adopted_commitment_{};
 };
 
 }  // namespace fieldmesh::harness

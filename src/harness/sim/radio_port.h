@@ -12,11 +12,19 @@ class RadioPort final : public Radio {
       : medium_(medium), cpu_(cpu), node_(node) {}
 
   void configure_listening(const ListenSettings& settings) override {
+    // Only the wake wave postpones the detection of tones.
+    if (cpu_.get_trace() != nullptr && settings.detect_tones_from != kNever &&
+        settings.detect_tones_from > cpu_.get_time())
+      cpu_.get_trace()->record_first_event(TraceEvent::Type::kWoken, cpu_.get_scenario_time());
     cpu_.emit_effect([this, settings] { medium_.configure_listening(node_, settings); });
   }
   void start_transmit(const TransmitRequest& request) override {
     has_outstanding_request_ = true;
-    cpu_.emit_effect([this, request] { medium_.start_transmit(node_, request); });
+    cpu_.emit_effect([this, request] {
+      if (NodeTrace* trace = cpu_.get_trace())
+        trace->record_request(cpu_.get_event_time(), request);
+      medium_.start_transmit(node_, request);
+    });
   }
   void cancel_transmit() override {
     cpu_.emit_effect([this] { medium_.cancel_transmit(node_); });

@@ -190,6 +190,16 @@ void Region::apply_step_to_medium(const Step& step) {
   harness::apply_step_to_medium(local_step, medium_);
 }
 
+void Region::trace_transmissions() {
+  medium_.add_tap([this](const radio::Transmission& transmission) {
+    NodeTrace* trace = nodes_[transmission.sender]->get_cpu().get_trace();
+    if (trace == nullptr) return;
+    trace->record_transmission(world_.start_time + transmission.start_time,
+                               world_.run.get_scenario().mesh.profile.get_airtime(
+                                   transmission.bytes.size() + kChecksumBytes));
+  });
+}
+
 void Region::add_tap(const radio::Tap& tap) {
   medium_.add_tap([this, &tap](const radio::Transmission& transmission) {
     report_transmission(transmission, tap);

@@ -83,6 +83,8 @@ class Region final : private radio::MediumListener {
   /// Also truncates the node's frame in the other regions.
   void power_off_radio(LocalIndex node);
   void apply_step_to_medium(const Step& step);
+  /// Passes each transmission to the NodeTrace of its sender, while that has one.
+  void trace_transmissions();
   /// `tap` runs as a report, and its senders are indices of the field. It must outlive the region.
   void add_tap(const radio::Tap& tap);
 

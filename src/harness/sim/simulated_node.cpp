@@ -153,6 +153,7 @@ void SimulatedNode::cut_power() {
   region_.get_timers().set_deadline(local_index_, kMaxTime);
   region_.power_off_radio(local_index_);
   radio_.end_request();
+  end_traced_request();
   cpu_.power_off();
   disk_.restore_image(disk_.capture_image(), random_.draw_bits());
   update_flash_.cut_power();
@@ -196,6 +197,7 @@ void SimulatedNode::attach_thief() {
 }
 
 void SimulatedNode::handle_transmit_result(const TransmitResult& result) {
+  end_traced_request();
   transmit_result_ = result;
   run_handlers();
 }
@@ -210,6 +212,7 @@ void SimulatedNode::run_handlers() {
       if (is_input_waiting) handle_input();
       run_timers();
     });
+    if (NodeTrace* trace = cpu_.get_trace()) trace->set_cause({});
     past_deadline_count_ = !is_input_waiting && deadline_ <= now ? past_deadline_count_ + 1 : 0;
     if (past_deadline_count_ == kMaxPastDeadlineCount) {
       throw std::logic_error(
@@ -261,9 +264,26 @@ void SimulatedNode::handle_frame(const ReceivedFrame& frame) {
     const auto parsed = parse_frame(frame.bytes);
     if (parsed && world_.should_drop(identity_.get_id(), *parsed)) return;
   }
+  if (NodeTrace* trace = cpu_.get_trace()) trace_frame(*trace, frame);
   if (thief_) return thief_->handle_frame(*firmware_, frame);
   cpu_.charge_computation(kHandleFrameCost);
   firmware_->handle_frame(frame);
+}
+
+void SimulatedNode::trace_frame(NodeTrace& trace, const ReceivedFrame& frame) const {
+  const auto parsed = parse_frame(frame.bytes);
+  if (!parsed) return;
+  const ScenarioTime start_time = cpu_.to_scenario_time(frame.received_at);
+  const Duration airtime =
+      world_.run.get_scenario().mesh.profile.get_airtime(frame.bytes.size() + kChecksumBytes);
+  trace.set_cause({parsed->header.source, start_time, start_time + airtime});
+  const FrameType type = parsed->header.type;
+  if (type == FrameType::kOrderBroadcast || type == FrameType::kOrderChunk)
+    trace.record_first_event(TraceEvent::Type::kOrderHeard, cpu_.get_scenario_time());
+}
+
+void SimulatedNode::end_traced_request() const {
+  if (NodeTrace* trace = cpu_.get_trace()) trace->record_request_end(cpu_.get_event_time());
 }
 
 void SimulatedNode::run_timers() {

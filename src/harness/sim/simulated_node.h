@@ -37,6 +37,9 @@ class SimulatedNode final : private WallClock {
   /// Summed over all boots.
   DropCounts get_drop_counts() const;
 
+  /// Null ends the tracing.
+  void set_trace(NodeTrace* trace) { cpu_.set_trace(trace); }
+
   // ---- Input, which waits for the CPU ----
 
   void send_offer(const Offer& offer);
@@ -87,6 +90,8 @@ class SimulatedNode final : private WallClock {
   bool has_input() const;
   void handle_input();
   void handle_frame(const ReceivedFrame& frame);
+  void trace_frame(NodeTrace& trace, const ReceivedFrame& frame) const;
+  void end_traced_request() const;
   void run_timers();
 
   // Members that every frame needs come first, so that they share cache lines.

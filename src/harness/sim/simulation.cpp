@@ -78,6 +78,10 @@ Simulation::Simulation(ScenarioRun& run, const SimulationOptions& options)
   for (const auto& region : regions_) {
     for (const auto& source : regions_) region->subscribe_to_signals(*source);
   }
+  if (options.records_timing) {
+    timing_recorder_.emplace(world_, nodes_, lockout_poller_);
+    visit_regions(&Region::trace_transmissions);
+  }
   deliver_reports();
 }
 
@@ -108,6 +112,10 @@ Measurements Simulation::collect_measurements() {
   deliver_reports();
   Measurements measurements = recorder_.collect_measurements(now_);
   measurements.lockout_answers = lockout_poller_.get_answers();
+  if (timing_recorder_) {
+    timing_recorder_->end_trace(now_);
+    measurements.rotation_timings = timing_recorder_->get_timings();
+  }
   measurements.stored_images = world_.stored_images;
   measurements.violations = world_.violations.get_violations();
   world_.adversary.add_results(measurements);
@@ -153,6 +161,7 @@ void Simulation::run_traffic(ScenarioTime limit, ScenarioTime step_time) {
       recorder_.take_samples(now_);
     } else if (lockout_poller_.get_next_time() <= now_) {
       lockout_poller_.poll_pumps(now_);
+      if (timing_recorder_) timing_recorder_->handle_poll(now_);
     } else if (workload.get_next_time() <= now_) {
       const Offer offer = workload.take_offer();
       nodes_[offer.node]->send_offer(offer);
@@ -221,6 +230,7 @@ void Simulation::execute_next_step() {
     add_thief_regions(step.nodes);
   world_.audit.handle_step(step);
   lockout_poller_.handle_step(step);
+  if (timing_recorder_) timing_recorder_->handle_step(step);
   world_.adversary.handle_step(step);
   for (const NodeIndex node : step.nodes) apply_step_to_node(step, *nodes_[node]);
   world_.adversary.synchronize_replicas();

@@ -8,6 +8,7 @@
 #include "harness/sim/measurement_recorder.h"
 #include "harness/sim/neighbor_network.h"
 #include "harness/sim/report_merger.h"
+#include "harness/sim/timing_recorder.h"
 #include "harness/sim/worker_pool.h"
 #include "host/parallel.h"
 
@@ -19,6 +20,9 @@ struct SimulationOptions {
   std::size_t min_divided_node_count = 5000;
   /// Smaller regions balance the threads better, but more of their signals cross a border.
   std::size_t region_node_count = 800;
+  /// Reports where each rotation's time goes (journal/where-the-time-goes.md). Off by default,
+  /// because the traces take several KiB for each node. Turn it on to find a bottleneck.
+  bool records_timing = false;
 };
 
 /// Faults on nodes and on the medium may be applied between calls of the run methods. The checkers
@@ -83,6 +87,7 @@ class Simulation {
   MeasurementRecorder recorder_;
   LockoutPoller lockout_poller_{world_.run, nodes_,
                                 std::bind_front(&Simulation::visit_regions, this)};
+  std::optional<TimingRecorder> timing_recorder_;
   /// The time that every region has reached, or is running to.
   alignas(kCacheLineBytes) ScenarioTime now_;
   alignas(kCacheLineBytes) ReportMerger report_merger_{};
