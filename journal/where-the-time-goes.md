@@ -3,3 +3,46 @@
 **Questions that need more than one 32-core machine's spare time.** How long does each phase of a rotation take at full size, on
 `full_40000` and on the district, and what do the nodes wait for? Does `district_tenth_year`, which takes 20 GiB and over 20 minutes of 32 cores, keep its promises?
 Does each change that shortens a phase on a small field also shorten it with 40,000 nodes, on several seeds?
+
+The machines of this job are the simulated nodes, on the modelled processor and radio. `fieldmesh sim --timing` traces each node's CPU and radio from the hand-over on,
+and follows each completion back through the frames that caused it. [The manual](../docs/reports.md#timing) defines the phases and the activities.
+
+## The limit
+
+Every receiver is on, nothing contends or is lost, and each frame takes a shortest path over the field's usable links (`phase_limits.cpp`).
+
+| One hop of | Counted as | On `gfsk-2m` |
+| --- | --- | --- |
+| The wave | A turnaround, a wake frame, the frame's handler and one hash | 0.58 ms |
+| The order | The same with the order's bytes. The signature check and the flash write count once, because a node relays first. | 1.3 ms |
+| The key | A turnaround, an offer with one wrap, the handler, three hashes and the key's flash write | 1.2 ms |
+| A confirmation | A turnaround, a batch of one entry, the handler, and opening and sealing it. A pump also needs the airtime of its full batches. | 0.8 ms |
+| A summary | The same with a full frame | 2.5 ms |
+
+That limit ignores the battery: a receiver that samples every 18 ms cannot pass a wave on in less than [0.38 s](rotation-per-hop.md#the-wave) across `full_40000`.
+With that in place of the 0.07 s, each later limit is about 0.3 s higher.
+
+## First table
+
+Commit 4598a633, seed 1. Times are seconds from the hand-over. Shares are of all nodes' time up to that phase's 90% mark.
+
+**`full_40000`**: 126 hops. Readings take 0.27 s at p50 and 0.82 s at p99, and commands 0.29 and 0.83 s.
+
+| Phase | Limit | 50% | 90% | Last | Computing | Sending | Flash | Waiting, and for what |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Woken | 0.07 | 0.50 | 0.69 | 0.86 | 5% | 2% | 0.4% | Asleep 68%, hold timer 11%, key 7%, order 4%, channel and neighbours 2% |
+| Order stored | 0.20 | 0.58 | 0.77 | 1.06 | 5% | 2% | 0.4% | Asleep 62%, hold timer 15%, key 8%, order 4%, channel and neighbours 2% |
+| Key adopted | 0.20 | 0.65 | 0.84 | 1.35 | 5% | 2% | 0.4% | Asleep 56%, hold timer 19%, key 8%, order 4%, other nodes 3%, channel and neighbours 2% |
+| Confirmed at its pump | 0.33 | 1.48 | 1.97 | 5.40 | 5% | 2% | 0.2% | Other nodes 37%, asleep 24%, hold timer 16%, a reply 5%, channel access 4%, a sample 3% |
+| Answer at each pump | 0.57 | 6.04 | 6.54 | 6.73 | 2% | 1% | 0.1% | Other nodes 78%, asleep 7%, hold timer 5%, a sample 2%, a reply 2%, channel access 1% |
+
+| Critical path of the last, in ms | Starts at | Links | Computing | Sending | Flash | Channel access | A sample | A reply | Next hop | Timers | Why it was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Woken | 0 | 242 | 91 | 627 | | 144 | | | | | The far corner. Each link is a strobe until a neighbour samples. |
+| Order stored | 0 | 210 | 277 | 245 | 9 | 296 | | 12 | | 214 | The far corner, and then a repair |
+| Key adopted | 400 | 56 | 154 | 54 | 67 | 96 | | | | 567 | It missed every offer, and waited 527 ms for a neighbour's last repair. 99% had the key after 0.94 s. |
+| Confirmed | 753 | 25 | 386 | 356 | | 47 | 739 | 1,928 | 849 | 336 | Its relays had gone back to sleep, and their strobes went unanswered, up to 1.1 s at one relay |
+| Answer | 5,395 | 139 | 306 | 252 | 7 | 179 | 318 | 222 | 43 | | All 12 pumps waited for that one confirmation, and then for its summary to cross the field |
+
+The nodes are almost never busy, so less work would gain little. Up to the key they wait for the wave, and afterwards for each other's radios.
+The long tail of the confirmations, 3.4 s, is half of the operator's wait.
