@@ -45,7 +45,7 @@ The image's RAM grew from 132 to 173 of 176 KiB. That is the price, and it leave
 - After a corrupt order, or a power loss between a large order and its checksum, the elimination scans 8,192 ids for each changed
   bucket. I estimate 8 s on the image for the largest order, once.
 
-The search for a state of 0.1.0 stays, in `first_release_state.cpp`. Deleting it would leave a node without a key for good if
+The search for a state of 0.1.0 stays, [outside the core](source-layout.md). Deleting it would leave a node without a key for good if
 its neighbours have compacted its corrupt order, which they now do sooner.
 
 ## Against the goals

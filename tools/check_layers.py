@@ -18,6 +18,7 @@ LAYERS = [
 HOST_DEPENDENCIES = {
     "crypto": "",
     "flash": "",
+    "migration": "",
     "pump": "crypto",
     "host": "crypto",
     "radio": "host",
@@ -26,7 +27,7 @@ HOST_DEPENDENCIES = {
     "authority": "crypto host pump",
     "pump_store": "client crypto host pump",
     "station": "client crypto host pump pump_store radio",
-    "daemon": "client crypto host pump pump_store radio",
+    "daemon": "client crypto host migration pump pump_store radio",
     "harness": "authority client crypto daemon flash host pump pump_store radio",
     "cli": "authority client crypto host",
     "cli/harness": "authority cli client crypto harness host radio",

@@ -57,7 +57,7 @@ std::string preview_cumulative_order(const SiteRegistry& registry, const OrderLe
 [[nodiscard]] Result<> print_orders(Output& output, std::span<const SignedOrder> orders,
                                     const std::filesystem::path& order_file,
                                     nlohmann::ordered_json json);
-/// The same, with the state of `ledger`, which includes the orders.
+/// As print_orders(), with the state of `ledger`, which includes the orders.
 [[nodiscard]] Result<> emit_orders(Output& output, std::span<const SignedOrder> orders,
                                    const OrderLedger& ledger,
                                    const std::filesystem::path& order_file,

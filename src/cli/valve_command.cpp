@@ -96,7 +96,7 @@ Json build_request(const ValveOptions& options, const NodeConnection& connection
   if (options.request_id) request["request_id"] = *options.request_id;
   if (options.if_version) request["if_version"] = *options.if_version;
   if (options.message_id) request["message_id"] = *options.message_id;
-  // A close needs no date, and must also reach a pump that is not upgraded yet.
+  // A close needs no date.
   if (options.method != "valve_close") {
     client::add_wait_time({options.issued_at, options.issued_at}, connection.get_accept_time(),
                           request);

@@ -9,11 +9,11 @@ namespace fieldmesh::client {
 TimeBounds bound_accept_time(std::chrono::steady_clock::time_point started_at,
                              const Greeting& greeting) {
   const auto now = std::chrono::steady_clock::now();
-  const std::optional<HostTime>& accepted = greeting.accepted_at;
+  const HostTime& accepted = greeting.accepted_at;
   // A time namespace shifts the clock within one boot of the host.
-  if (accepted && accepted->host_boot == BootId{get_host_boot_id()} &&
-      started_at <= accepted->time && accepted->time <= now) {
-    return {accepted->time, accepted->time};
+  if (accepted.host_boot == BootId{get_host_boot_id()} && started_at <= accepted.time &&
+      accepted.time <= now) {
+    return {accepted.time, accepted.time};
   }
   return {started_at, now};
 }

@@ -45,7 +45,7 @@ struct Lockout {
   bool has_site_list = false;
   /// Another pump has reported more devices than this one stores.
   bool has_dropped_devices = false;
-  std::vector<NamedDevice> revoked;  // Those of the query, and then the newest first.
+  std::vector<NamedDevice> revoked;  // The queried devices, and then the newest first.
   /// The site list has replaced these devices, but they still get every key.
   std::vector<NamedDevice> replaced_not_revoked;
   /// Revoked here by a duty key that is cancelled or closed. The state's key does not exclude them.
@@ -114,7 +114,7 @@ class LockoutWatcher {
   Uptime polled_at_{};
   /// The last answer was pending, so the next one waits for the same challenge.
   bool has_challenged_ = false;
-  /// Those of the last poll_answer().
+  /// The revision and the time at which poll_answer() last counted.
   std::optional<std::uint64_t> counted_revision_;
   Uptime counted_at_{};
 };

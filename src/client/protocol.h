@@ -57,9 +57,8 @@ struct Greeting {
   NodeId node{};
   Role role{};
   BootId boot{};
-  /// A node of 0.2.0 states neither of these.
-  std::optional<RootPublicKey> root_key;
-  std::optional<HostTime> accepted_at;
+  RootPublicKey root_key{};
+  HostTime accepted_at;
 };
 
 struct SendResult {

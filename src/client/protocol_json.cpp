@@ -81,9 +81,9 @@ EventDetail parse_detail(const Json& json) {
   if (name == "route") return RouteEvent{json.at("reachable")};
   if (name == "gap") return GapEvent{};
   if (name != "settled") reject_value(name);
-  return CompletedEvent{
-      json.at("destination"), parse_string(json.at("message_id"), parse_message_id),
-      parse_message_state(json.at("state")), json.value("receiver", json.at("destination"))};
+  return CompletedEvent{json.at("destination"),
+                        parse_string(json.at("message_id"), parse_message_id),
+                        parse_message_state(json.at("state")), json.at("receiver")};
 }
 
 }  // namespace
@@ -123,16 +123,15 @@ void from_json(const Json& json, RequestError& error) {
 }
 
 void to_json(Json& json, const Greeting& greeting) {
+  const auto accepted =
+      std::chrono::floor<std::chrono::microseconds>(greeting.accepted_at.time.time_since_epoch());
   json = {{"protocol", kProtocolVersion},
           {"node", greeting.node},
           {"role", get_role_name(greeting.role)},
-          {"boot", format_boot_id(greeting.boot)}};
-  if (greeting.root_key) json["root_key"] = encode_hex(*greeting.root_key);
-  if (!greeting.accepted_at) return;
-  json["host_boot"] = format_boot_id(greeting.accepted_at->host_boot);
-  json["accepted_us"] =
-      std::chrono::floor<std::chrono::microseconds>(greeting.accepted_at->time.time_since_epoch())
-          .count();
+          {"boot", format_boot_id(greeting.boot)},
+          {"root_key", encode_hex(greeting.root_key)},
+          {"host_boot", format_boot_id(greeting.accepted_at.host_boot)},
+          {"accepted_us", accepted.count()}};
 }
 
 void from_json(const Json& json, Greeting& greeting) {
@@ -140,14 +139,13 @@ void from_json(const Json& json, Greeting& greeting) {
     throw std::invalid_argument(fmt::format("the node uses protocol version {}, expected {}",
                                             json.at("protocol").dump(), kProtocolVersion));
   }
-  greeting = {json.at("node"), parse_role(json.at("role")),
-              parse_string(json.at("boot"), parse_boot_id)};
-  if (json.contains("root_key"))
-    greeting.root_key = parse_hex_field<RootPublicKey>(json, "root_key");
-  if (!json.contains("host_boot")) return;
   const std::chrono::microseconds accepted(json.at("accepted_us").get<std::int64_t>());
-  greeting.accepted_at = {parse_string(json.at("host_boot"), parse_boot_id),
-                          std::chrono::steady_clock::time_point(accepted)};
+  greeting = {json.at("node"),
+              parse_role(json.at("role")),
+              parse_string(json.at("boot"), parse_boot_id),
+              parse_hex_field<RootPublicKey>(json, "root_key"),
+              {parse_string(json.at("host_boot"), parse_boot_id),
+               std::chrono::steady_clock::time_point(accepted)}};
 }
 
 void to_json(Json& json, const SendResult& result) {
@@ -159,7 +157,7 @@ void to_json(Json& json, const SendResult& result) {
 
 void from_json(const Json& json, SendResult& result) {
   result = {json.at("destination"), parse_string(json.at("message_id"), parse_message_id),
-            parse_time(json), json.value("receiver", json.at("destination"))};
+            parse_time(json), json.at("receiver")};
 }
 
 Json encode_time(PumpTime time) {
@@ -289,26 +287,25 @@ void from_json(const Json& json, Status& status) {
             .role = parse_role(json.at("role")),
             .uptime_s = json.at("uptime_s"),
             .epoch = json.at("epoch"),
-            .is_key_final = json.value("key_final", false),
+            .is_key_final = json.at("key_final"),
             .revoked_count = json.at("revoked_count"),
             .rotation_count = json.at("rotation_count"),
             .is_reconciled = json.at("reconciled"),
-            .key_suspect = json.value("key_suspect", Json()).is_null()
-                               ? kNoNode
-                               : json.at("key_suspect").get<NodeId>(),
-            .route_suspects = json.value("route_suspects", Json::array()),
+            .key_suspect =
+                json.at("key_suspect").is_null() ? kNoNode : json.at("key_suspect").get<NodeId>(),
+            .route_suspects = json.at("route_suspects"),
             .neighbor_count = json.at("neighbor_count"),
             .routes = json.at("routes"),
             .queued_packet_count = json.at("queued_packet_count"),
             .queued_message_count = json.at("queued_message_count"),
             .last_inbox_cursor = json.at("last_inbox_cursor"),
             .drop_counts = json.at("drop_counts"),
-            .is_missing_orders = json.value("missing_orders", false),
-            .is_quarantined = json.value("quarantined", false),
-            .are_revocations_unconfirmed = json.value("revocations_unconfirmed", false),
-            .witness_count = json.value("witness_count", std::size_t{0}),
-            .required_witness_count = json.value("required_witness_count", std::size_t{0}),
-            .is_restored = json.value("restored", false)};
+            .is_missing_orders = json.at("missing_orders"),
+            .is_quarantined = json.at("quarantined"),
+            .are_revocations_unconfirmed = json.at("revocations_unconfirmed"),
+            .witness_count = json.at("witness_count"),
+            .required_witness_count = json.at("required_witness_count"),
+            .is_restored = json.at("restored")};
   if (const Json& pump = json.at("pump"); !pump.is_null()) status.pump = pump.get<NodeId>();
   if (const Json& key = json.at("key_id"); !key.is_null()) status.key_id = parse_key_id(key);
   if (const Json& error = json.at("storage_error"); !error.is_null()) {

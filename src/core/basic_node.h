@@ -59,7 +59,8 @@ class BasicNode : public Node, private NetworkClient {
             MemoryArguments... memory_arguments)
       : identity_(identity),
         pages_(platform.flash),
-        revocations_(pages_, platform.crypto, identity_.root_key, observer, floor),
+        revocations_(pages_, platform.crypto, identity_.root_key, observer, floor,
+                     platform.state_search),
         mesh_memory_(memory_arguments...),
         mesh_({platform.clock, platform.entropy, platform.crypto, pages_, platform.radio,
                platform.update},

@@ -169,10 +169,9 @@ inline constexpr RateLimit kKnownPeerReplyRate{12, 1s};
 inline constexpr RateLimit kWeakReplyRate{64, 1s};
 /// Status queries that unauthenticated frames may cause.
 inline constexpr RateLimit kHintRate{8, 1s};
-/// Of those, the ones that a replay can cause on a link that has recently been proven to work.
+/// The rate of the hints that a replay can cause on a link that has recently been proven to work.
 inline constexpr RateLimit kReplayableHintRate{8, 20s};
-/// Those of them that nodes without a session cause, per state. A revoked node hears these for
-/// ever.
+/// The hints that nodes without a session cause, per state. A revoked node hears these for ever.
 inline constexpr RateLimit kEpochHintRate{4, 30s};
 /// Probes that answer a weak beacon of a lower epoch, per state. Anyone can replay such a beacon.
 inline constexpr RateLimit kOutdatedBeaconRate{16, 30s};
@@ -252,7 +251,7 @@ inline constexpr Duration kLostOrderTimeout = 15s;
 /// The longest mean interval of a node that may border a partition. Beacons reveal a healed link; a
 /// single lossy one is also probed.
 inline constexpr Duration kBeaconInterval = 8s;
-/// The same for every other node. With its receptions, a beacon costs about 0.35 mC.
+/// The beacon interval of every other node. With its receptions, a beacon costs about 0.35 mC.
 inline constexpr Duration kSteadyStateBeaconInterval = 32s;
 /// A neighbour that has been silent for this long may be behind a partition. For as long after a
 /// state change, so may any neighbour.

@@ -56,7 +56,7 @@ class Network {
   virtual Duration estimate_round_trip(NodeId pump) const = 0;
   /// True if the queue has room for one more of this node's own segments.
   virtual bool has_segment_capacity() const = 0;
-  /// The same for SegmentPriority::kExpedited.
+  /// True if the queue has room for one more segment of SegmentPriority::kExpedited.
   virtual bool has_expedited_capacity() const = 0;
   /// Queues at most kMaxSegmentBytes. Returns false unless both conditions above hold.
   [[nodiscard]] virtual bool send_segment(NodeId destination, ByteView segment,

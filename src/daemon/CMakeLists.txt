@@ -1,5 +1,6 @@
 fieldmesh_add_library(daemon
-  LINK fieldmesh::client fieldmesh::radio fieldmesh::pump_store CLI11::CLI11 spdlog::spdlog)
+  LINK fieldmesh::client fieldmesh::migration fieldmesh::pump_store fieldmesh::radio
+       CLI11::CLI11 spdlog::spdlog)
 target_compile_definitions(fieldmesh_daemon PRIVATE FIELDMESH_VERSION="${PROJECT_VERSION}")
 
 add_executable(fieldmeshd main.cpp)

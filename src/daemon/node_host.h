@@ -11,6 +11,7 @@
 #include "daemon/node_role.h"
 #include "daemon/radio_factory.h"
 #include "daemon/update_file.h"
+#include "migration/first_release_state.h"
 
 namespace fieldmesh::daemon {
 
@@ -68,6 +69,7 @@ class NodeHost {
   UpdateName board_{};
   HostClock clock_;
   HostCrypto crypto_;
+  FirstReleaseStateSearch state_search_{crypto_};
   SystemEntropy entropy_;
   client::BootId boot_id_;
   EventRecorder recorder_;

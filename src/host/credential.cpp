@@ -100,11 +100,6 @@ Result<std::string> read_credential_text(const std::string& argument) {
   return read_file(argument == "-" ? "/dev/stdin" : argument, kMaxCredentialFileBytes);
 }
 
-Result<ByteVector> read_order(const std::string& argument) {
-  FIELDMESH_TRY_ASSIGN(const std::string text, read_credential_text(argument));
-  return parse_credential(CredentialKind::kOrder, text);
-}
-
 Result<std::vector<ByteVector>> read_orders(const std::string& argument) {
   FIELDMESH_TRY_ASSIGN(const std::string text, read_credential_text(argument));
   const std::string prefix = format_credential(CredentialKind::kOrder, {});

@@ -28,10 +28,7 @@ std::string format_credential(CredentialKind kind, ByteView payload);
 /// Resolves a command-line argument: the credential's text, a file name, or "-" for stdin.
 [[nodiscard]] Result<std::string> read_credential_text(const std::string& argument);
 
-/// Returns the encoded, unverified order that `argument` holds or names.
-[[nodiscard]] Result<ByteVector> read_order(const std::string& argument);
-
-/// As read_order(), for a text with one or more orders.
+/// Returns the one or more encoded, unverified orders that `argument` holds or names.
 [[nodiscard]] Result<std::vector<ByteVector>> read_orders(const std::string& argument);
 
 /// Also rejects a low-order point, with which every handshake would fail.

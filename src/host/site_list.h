@@ -31,7 +31,7 @@ void from_json(const nlohmann::ordered_json& json, Site& site);
 /// With `root_key`, refuses a list that names another one.
 [[nodiscard]] Result<SiteList> load_site_document(const std::filesystem::path& path,
                                                   const std::optional<RootPublicKey>& root_key);
-/// The same, for its sites alone.
+/// Returns only the sites of load_site_document().
 [[nodiscard]] Result<std::vector<Site>> load_site_list(
     const std::filesystem::path& path, const std::optional<RootPublicKey>& root_key = {});
 

@@ -16,7 +16,7 @@ using StandbyMap = std::map<NodeId, std::vector<NodeId>>;
 /// distance between the ids.
 StandbyMap choose_standbys(const std::map<NodeId, std::optional<SitePosition>>& positions);
 
-/// The same for the pumps of `sites` that are installed and not in `revoked_ids`.
+/// Chooses among the pumps of `sites` that are installed and not in `revoked_ids`.
 StandbyMap choose_standbys(const std::vector<Site>& sites, const std::set<NodeId>& revoked_ids);
 /// Takes at most kMaxStandbyCount of `ids`.
 Standbys to_standbys(std::span<const NodeId> ids);

@@ -54,9 +54,9 @@ class AssignmentTracker {
   /// For each id that the table assigns to this pump, the command stream at the start of that
   /// temporary assignment.
   std::map<NodeId, StreamId> assignment_streams_;
-  /// That of the table from which `assignment_streams_` comes.
+  /// The version of the table from which `assignment_streams_` comes.
   std::uint16_t table_version_ = 0;
-  /// That of store_table_version(), now and at the start.
+  /// The version that store_table_version() has stored, now and at the start.
   std::optional<std::uint16_t> stored_version_;
   std::optional<std::uint16_t> initial_version_ = stored_version_;
   /// For a store without a version, the last state that it has recorded.

@@ -68,7 +68,7 @@ class CommandSender {
   SequenceNumber next_sequence_{};
   SendWindow window_;
   Instant last_sent_at_{};
-  /// That of the last segment, if it was a probe; otherwise 0.
+  /// The timestamp of the last segment, if it was a probe; otherwise 0.
   std::uint32_t probe_timestamp_ = 0;
   /// The timestamp from which the last round trip was measured.
   std::optional<std::uint32_t> last_echo_;

@@ -32,7 +32,7 @@ class DemandMeter {
     /// The moving average of the time between its readings, over `interval_count` of them.
     Duration mean_interval{};
     int interval_count = 0;
-    /// That of its last reading on arrival.
+    /// The age of its last reading on arrival.
     Duration age{};
   };
 

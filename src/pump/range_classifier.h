@@ -24,7 +24,7 @@ class RangeClassifier {
 
   /// The owner also answers for the messages of a revoked or unknown `holder`.
   bool is_responsible(NodeId holder) const;
-  /// The same, or the owner can still fetch what a standby holds.
+  /// Also true for the owner while it can still fetch what a standby holds.
   bool is_responsible(const InventoryEntry& entry) const {
     return is_responsible(entry.holder) ||
            (is_owner_ && entry.is_standby && entry.stream != kUnknownStream);

@@ -74,7 +74,7 @@ class SummaryExchange final : private OverlayListener {
     std::uint32_t clock_id = 0;
     /// The latest time on this pump's clock that Summary::state_changed_at may mean.
     std::optional<WallTime> ordered_at;
-    /// That of the last update_contacts().
+    /// As the last update_contacts() has found it.
     std::optional<Instant> unreachable_since;
     /// An earlier boot's table may list controllers that the pump has lost with its disk.
     bool has_table_of_boot = false;

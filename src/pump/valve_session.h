@@ -39,7 +39,7 @@ class ValveSession {
   /// `counter` is UpHeader::counter of the segment that carried the argument, and `state` is the
   /// one that it was sealed under.
   void handle_status(const ValveStatus& status, std::uint16_t counter, const StateDigest& state);
-  /// The same for UpControl::closed_valve_version.
+  /// As handle_status(), for UpControl::closed_valve_version.
   void handle_closed_version(ValveVersion version, std::uint16_t counter, const StateDigest& state);
   /// True, once, if the valve is open by a command that this pump does not hold in force.
   [[nodiscard]] bool take_owed_close() { return std::exchange(is_close_owed_, false); }

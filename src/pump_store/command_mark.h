@@ -7,7 +7,7 @@ namespace fieldmesh {
 
 /// What an older copy of a database lacks, if it could repeat or omit a command.
 struct CommandMark {
-  /// Those of the newest command. Two copies that have diverged have different streams.
+  /// These identify the newest command. Two copies that have diverged have different streams.
   std::uint64_t position = 0;
   StreamId stream{};
   std::uint64_t failed_count = 0;

@@ -329,7 +329,7 @@ void advance_log_generation(Database& database) {
   const volatile LogIndex& index = map_log_index(database.get_handle());
   if (index.checkpointed_count < index.frame_count) return;
   const auto cookie = database.query_integer<std::uint32_t>("PRAGMA schema_version");
-  std::uint32_t generation = 0;  // That of an unused database.
+  std::uint32_t generation = 0;  // The generation of an unused database.
   for (std::random_device entropy; generation == 0;) {
     generation = (get_first_successor(cookie >> kGenerationShift) + entropy() % kSuccessorCount) &
                  kGenerationMask;

@@ -80,7 +80,6 @@ class DatabaseFiles {
   /// failed commit has left that in doubt. The caller holds the write lock.
   void repair_log();
   void record_failed_commit() { is_log_in_doubt_ = true; }
-  bool is_log_in_doubt() const { return is_log_in_doubt_; }
 
   /// Allocates the log's reserve, and the blocks that a checkpoint of `page_count` pages needs.
   /// Returns false if the disk is too full for the latter.

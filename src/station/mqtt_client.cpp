@@ -31,7 +31,7 @@ constexpr std::chrono::milliseconds kMinStallDuration{300};
 /// After a stall, a broker reads its clients in turn. For twice the stall's duration, up to this
 /// limit, it may therefore answer a request before it forwards an older message of another client.
 constexpr std::chrono::milliseconds kMaxBacklogDuration{2000};
-/// The same after a long task of this process, which the broker may have shared.
+/// That bound after a long task of this process, which the broker may have shared.
 constexpr std::chrono::milliseconds kMinBacklogDuration{200};
 /// 111 readings a second at a round trip of 2 s. The broker may set a lower limit.
 constexpr std::uint16_t kMaxPublicationCount = 250;

@@ -29,7 +29,7 @@ class MqttSession {
   struct Event {
     /// The last message that this event or an earlier one publishes.
     InboxCursor cursor;
-    /// The same for valve changes.
+    /// The last valve change that this event or an earlier one publishes.
     std::uint64_t change_serial;
     /// Empty for a malformed valve report, and for a change of an unknown command.
     std::optional<MqttMessage> message;

@@ -16,7 +16,9 @@ using testing::IsEmpty;
 using Protocol = asio::local::stream_protocol;
 
 constexpr std::string_view kGreeting =
-    R"({"protocol":1,"node":7,"role":"pump","boot":"0000000000000001"})";
+    R"({"protocol":1,"node":7,"role":"pump","boot":"0000000000000001","accepted_us":0,)"
+    R"("host_boot":"0000000000000002",)"
+    R"("root_key":"0000000000000000000000000000000000000000000000000000000000000000"})";
 
 /// A client with two open requests to a scripted node.
 struct NodeClientTest : testing::Test {

@@ -4,7 +4,7 @@ add_library(fuzz_targets OBJECT ${sources})
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(fuzz_targets PRIVATE FIELDMESH_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 target_link_libraries(fuzz_targets PUBLIC fieldmesh::authority fieldmesh::flash fieldmesh::pump
-                      fieldmesh::radio)
+                      fieldmesh::migration fieldmesh::radio)
 
 if(FIELDMESH_FUZZ)
   # Single files, because their libraries take minutes to build with instrumentation.

@@ -53,7 +53,7 @@ class CommandReceiver {
   bool is_status_due_ = false;
   std::uint32_t echo_ = 0;
   std::optional<InboxMark> closed_end_;
-  /// That of start_session(), until the present pump opens a stream.
+  /// The `departure_bits` of start_session(), until the present pump opens a stream.
   std::optional<std::uint32_t> departure_bits_;
   /// The message that `tag_` belongs to.
   std::optional<MessageId> tagged_id_;

@@ -97,7 +97,7 @@ class ControllerTransport {
   StateConfirmer confirmer_{context_, session_};
   /// DownHeader::timestamp of a ping that has not been answered.
   std::optional<std::uint32_t> ping_timestamp_;
-  /// That of the last session of this boot.
+  /// The pump's disk generation in the last session of this boot.
   std::optional<DiskGeneration> pump_disk_generation_;
   /// This controller or its pump is revoked.
   bool is_revoked_ = false;

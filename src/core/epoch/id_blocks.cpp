@@ -18,12 +18,10 @@ bool insert_sorted_id(const EncodedId& id, IdBlock& ids) {
   return true;
 }
 
-void merge_ids(const StoredOrder& order, const EncodedId& after, IdBlock& ids,
-               const IdIndexSet* selected_ids) {
+void merge_ids(const StoredOrder& order, const EncodedId& after, IdBlock& ids) {
   IdReader reader(order);
   if (reader.seek_id(after)) reader.skip_id();
   for (; reader.has_id(); reader.skip_id()) {
-    if (selected_ids != nullptr && !(*selected_ids)[reader.get_index()]) continue;
     if (!insert_sorted_id(reader.peek_id(), ids)) return;
   }
 }

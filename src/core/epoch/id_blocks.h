@@ -1,7 +1,6 @@
 // The union of several orders' ids, as ascending blocks.
 #pragma once
 
-#include "core/epoch/order_remnants.h"
 #include "core/epoch/order_store.h"
 
 namespace fieldmesh {
@@ -16,9 +15,8 @@ inline constexpr EncodedId kLastIndexedId = encode_id(kIndexedIdLimit - 1);
 /// Inserts `id` into the sorted set `ids`, which keeps the smallest. Returns false if `id` is above
 /// all that it keeps.
 bool insert_sorted_id(const EncodedId& id, IdBlock& ids);
-/// The same for the ids of `order` above `after`. `selected_ids` is null for all of them.
-void merge_ids(const StoredOrder& order, const EncodedId& after, IdBlock& ids,
-               const IdIndexSet* selected_ids = nullptr);
+/// Inserts the ids of `order` above `after`, as insert_sorted_id() does.
+void merge_ids(const StoredOrder& order, const EncodedId& after, IdBlock& ids);
 /// Fills the empty `ids` with the smallest ids of `store` above `after`.
 void read_stored_ids(const OrderStore& store, const EncodedId& after, IdBlock& ids);
 
@@ -35,7 +33,7 @@ void visit_id_blocks(EncodedId after, Filler fill, Visitor visit) {
   }
 }
 
-/// The same for the union of the stored ids and those of `new_order`, which may be null.
+/// As visit_id_blocks(), for the stored ids and those of `new_order`, which may be null.
 template <typename Visitor>
 void visit_stored_blocks(const OrderStore& store, const StoredOrder* new_order,
                          const EncodedId& after, Visitor visit) {

@@ -5,7 +5,7 @@ namespace {
 
 /// The statuses that a node gets on average if none of its neighbours has heard it offer the key.
 constexpr unsigned kStatusRedundancy = 2;
-/// The same for the offers that it can hear after the first ones, which often collide.
+/// The average number of offers that a node can hear after the first ones, which often collide.
 constexpr unsigned kLateOfferRedundancy = 3;
 /// Beyond this count, a first offer has wraps only for neighbours that were sent none.
 constexpr std::size_t kMinFirstWrapCount = 6;

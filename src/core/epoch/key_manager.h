@@ -90,7 +90,7 @@ class KeyManager {
   Instant generate_at_ = kNever;
   Instant replace_at_ = kNever;
   Instant retire_at_ = kNever;
-  /// That of a key which the node has dropped below its floor, and to which it may return.
+  /// The epoch of a key which the node has dropped below its floor, and to which it may return.
   std::optional<Epoch> dropped_epoch_;
   Instant maintain_at_{};
   Instant shutdown_at_ = kNever;
@@ -107,7 +107,7 @@ class KeyManager {
   /// Power may have been lost between storing an order and adopting the key in its seal.
   bool needs_seal_check_ = true;
   std::uint32_t entered_revision_ = 0;
-  std::uint32_t load_count_ = 0;  // That of the log when it was last checked against the key store.
+  std::uint32_t load_count_ = 0;  // The log's count at the last check against the key store.
   bool needs_checksum_ = true;
   /// The stored key is that of 0.1.0. Until it is replaced, each boot needs the pages of the
   /// corrupt and the covered orders to reproduce its digest, so maintenance must not discard them.

@@ -30,7 +30,7 @@ class LostIdTracker {
   /// False if that checksum proves a loss that the wide checksum does not cover.
   bool has_wide_sums_of_lost_ids() const;
 
-  /// The others concern the wide checksum.
+  /// The following methods concern the wide checksum.
   bool has_awaited_ids() const { return has_awaited_ids_; }
   bool is_in_awaited_bucket(NodeId id) const {
     return has_awaited_ids_ && awaited_wide_checksum_.get_sum(id) != 0;
@@ -70,7 +70,7 @@ class LostIdTracker {
   WideIdChecksum wide_checksum_;
   /// Zero in each bucket whose ids are all stored.
   IdChecksum awaited_checksum_;
-  /// The same. If the only lost id of a bucket is identified, the sum covers only that id.
+  /// Also zero in such a bucket. If a bucket's only lost id is identified, the sum covers only it.
   WideIdChecksum awaited_wide_checksum_;
   bool has_awaited_ids_ = false;  // It has a sum that is not zero.
 };

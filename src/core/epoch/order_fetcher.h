@@ -31,8 +31,8 @@ class OrderFetcher final : public FrameSource {
   /// `delay`, in which another neighbour may still broadcast what is missing. If `sender` is null,
   /// a random neighbour stands in for it.
   void handle_hint(const Neighbor* sender, Epoch epoch, Duration delay);
-  /// The same for an offer without a wrap for this node. Nearly every neighbour sends one, so
-  /// each postpones the request, up to a limit.
+  /// As handle_hint(), for an offer without a wrap for this node. Nearly every neighbour sends one,
+  /// so each postpones the request, up to a limit.
   void handle_offer(const Neighbor* sender, Epoch epoch, Duration delay);
   /// A broadcast has brought a chunk, so requests wait while the flood may bring the rest.
   void handle_flood_progress(const Neighbor* sender, Epoch epoch);

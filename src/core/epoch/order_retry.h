@@ -10,7 +10,7 @@ class OrderRetry {
  public:
   /// `result` is that of adding `bytes`: a head or a whole order.
   void record_order(const RevocationLog::Result& result, ByteView bytes, Instant now);
-  /// The same for a later chunk.
+  /// `result` is that of adding `bytes`, a chunk after the head.
   void record_chunk(const RevocationLog::Result& result, ByteView bytes, Instant now);
   Instant get_deadline() const { return retry_at_; }
   void retry_orders(RevocationLog& revocations, Instant now);

@@ -54,8 +54,8 @@ class OrderStore {
 
   /// Verifies every checksum and, if one fails, loads the intact orders as a boot would.
   void drop_corrupt_orders();
-  /// The same for the newest orders, up to about one page. step_maintenance() checks the others
-  /// after each new order.
+  /// As drop_corrupt_orders(), for the newest orders, up to about one page. step_maintenance()
+  /// checks the others after each new order.
   void check_newest_orders();
   /// Increases whenever corrupt orders are dropped, which compaction can also cause.
   std::uint32_t get_load_count() const { return load_count_; }

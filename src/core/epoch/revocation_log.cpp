@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "core/epoch/first_release_state.h"
 #include "core/epoch/id_reader.h"
 #include "core/wire/codec.h"
 
@@ -42,7 +41,7 @@ void visit_stored_ids(const OrderStore& store, Visitor visit) {
 }  // namespace
 
 RevocationLog::RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& root_key,
-                             Observer& observer, const StateFloor& floor)
+                             Observer& observer, const StateFloor& floor, StateSearch* state_search)
     : flash_(flash),
       crypto_(crypto),
       root_key_(root_key),
@@ -50,7 +49,8 @@ RevocationLog::RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& 
       store_(flash, indexed_ids_),
       hasher_(crypto, store_, observer),
       tracker_(store_),
-      floor_(floor) {
+      floor_(floor),
+      state_search_(state_search) {
   refresh_state();
   is_flash_outdated_ = state_.epoch < floor.epoch;
 }
@@ -63,10 +63,10 @@ void RevocationLog::raise_floor(const StateFloor& floor, const IdChecksum& id_ch
 }
 
 void RevocationLog::await_state(const RevocationState& state) {
-  if (state.digest == state_.digest ||
-      has_passed_state(flash_, crypto_, store_, state, state_.rotation_count))
-    return;
+  if (state.digest == state_.digest) return;
   awaited_state_ = state;
+  if (is_searching() && state_search_->has_passed_state(make_query(state_.rotation_count)))
+    awaited_state_.reset();
   update_lost_orders();
 }
 
@@ -100,7 +100,8 @@ void RevocationLog::update_lost_orders() {
   tracker_.update_sums();
   tracker_.visit_identified_ids([this](NodeId id) { filter_.insert_id(id); });
   if (has_lost_ids_) has_lost_ids_ = !is_filter_of_known_ids(filter_, store_, tracker_);
-  if (awaited_state_ && includes_state(crypto_, store_, *awaited_state_, state_.rotation_count))
+  if ((awaited_state_ && awaited_state_->digest == state_.digest) ||
+      (is_searching() && state_search_->includes_state(make_query(state_.rotation_count))))
     awaited_state_.reset();
   const bool is_below = tracker_.has_awaited_sums() || awaited_state_ ||
                         duty_log_.has_lost_delegation() ||
@@ -463,29 +464,12 @@ bool RevocationLog::should_write_order(const OrderHead& head) {
 bool RevocationLog::is_worth_storing(const OrderId& id, const StoredOrder& order,
                                      const RevocationState& next) const {
   if (next.epoch != state_.epoch) return true;
-  const bool is_evidence =
-      awaited_state_ && may_belong_to_state(order, *awaited_state_) && !find_order(id);
+  const bool is_evidence = is_searching() &&
+                           state_search_->may_belong_to_state(order, *awaited_state_) &&
+                           !find_order(id);
   return (is_evidence || final_key_index_.would_gain_key(order.get_header()) ||
           store_.count_covered_orders(order) > 1) &&
          store_.has_capacity_for(order);
-}
-
-/// True if `order` would drop orders of the awaited state without completing it. The lost order
-/// could then no longer reproduce the digest.
-bool RevocationLog::would_hide_awaited_state(const StoredOrder& order,
-                                             const RevocationState& next) {
-  if (!awaited_state_ || may_belong_to_state(order, *awaited_state_)) return false;
-  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
-    const StoredOrder stored = store_.get_order(order_index);
-    if (!may_belong_to_state(stored, *awaited_state_) || !order.covers_order(stored)) continue;
-    const StateDigest digest = hasher_.compute_digest(next, &order);
-    if (unproven_digest_ != digest &&
-        completes_state(flash_, crypto_, store_, order, *awaited_state_, next.rotation_count))
-      return false;
-    unproven_digest_ = digest;
-    return true;
-  }
-  return false;
 }
 
 bool RevocationLog::begin_order(const OrderHead& head) {
@@ -510,7 +494,8 @@ tl::expected<RevocationState, OrderError> RevocationLog::evaluate_order(const St
       next.revoked_count <= kMaxRevokedCount && to_underlying(next.epoch) <= kMaxEpoch;
   if ((next.epoch != state_.epoch && (!is_reachable || !store_.has_capacity_for(order) ||
                                       !duty_log_.has_capacity_for(order.get_header()))) ||
-      would_hide_awaited_state(order, next)) {
+      (is_searching() && state_search_->would_hide_state(make_query(next.rotation_count), order,
+                                                         hasher_.compute_digest(next, &order)))) {
     speculative_write_count_ = 0;  // The order that compacts the log may add nothing.
     if (is_reachable) exclude_unstored_order(order, next);
     return tl::unexpected(OrderError::kLimitExceeded);
@@ -576,11 +561,9 @@ OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const Revocati
   const bool has_stored_ids = next.revoked_count - state_.revoked_count != order.get_id_count();
   // The orders that `order` covers show which of its ids are old, so the search precedes their
   // drop.
-  if (awaited_state_ &&
-      completes_state(flash_, crypto_, store_, order, *awaited_state_, next.rotation_count))
+  if (is_searching() && state_search_->completes_state(make_query(next.rotation_count), order))
     awaited_state_.reset();
   store_.finish_order(has_stored_ids);
-  unproven_digest_.reset();
   oversized_orders_.clear();
   if (next.epoch == state_.epoch) {
     final_key_index_.scan_orders(store_, state_.digest);

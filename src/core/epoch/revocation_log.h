@@ -13,6 +13,7 @@
 #include "core/epoch/order.h"
 #include "core/epoch/order_store.h"
 #include "core/epoch/state_hasher.h"
+#include "core/epoch/state_search.h"
 #include "core/epoch/unstored_state.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
@@ -40,7 +41,7 @@ class RevocationLog {
 
   /// Loads the stored orders. `observer` gets on_revocation() for each id that a later order adds.
   RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& root_key, Observer& observer,
-                const StateFloor& floor = {});
+                const StateFloor& floor = {}, StateSearch* state_search = nullptr);
 
   /// Any non-const call may find corrupt orders. The state then falls to that of the intact ones.
   const RevocationState& get_state() const { return state_; }
@@ -82,9 +83,9 @@ class RevocationLog {
   const IdChecksum& get_id_checksum() const { return tracker_.get_id_checksum(); }
   /// Reports a state that another store proves the node to have had.
   void raise_floor(const StateFloor& floor, const IdChecksum& id_checksum);
-  /// Reports a state of version 0.1.0, whose ids no checksum describes. The node has lost orders
-  /// until the stored ones provably include that state. step_maintenance() may discard the pages
-  /// that the proof needs.
+  /// Reports a state whose ids no checksum describes. The node has lost orders until it is in that
+  /// state, or the StateSearch finds it among the stored ids. step_maintenance() may discard the
+  /// pages that the search needs.
   void await_state(const RevocationState& state);
   /// Covers the stored and the identified ids, and keeps the sums of the other incomplete buckets.
   WideIdChecksum compute_wide_checksum() const { return tracker_.compute_wide_checksum(); }
@@ -188,7 +189,10 @@ class RevocationLog {
   bool should_write_order(const OrderHead& head);
   bool is_worth_storing(const OrderId& id, const StoredOrder& order,
                         const RevocationState& next) const;
-  bool would_hide_awaited_state(const StoredOrder& order, const RevocationState& next);
+  bool is_searching() const { return awaited_state_ && state_search_ != nullptr; }
+  StateSearch::Query make_query(std::uint32_t max_rotation_count) const {
+    return {flash_, store_, *awaited_state_, max_rotation_count};
+  }
   Result search_verified_ids(ByteView ids);
   void summarize_id(NodeId id);
   /// Computes the digest of `state`, which the stored orders have.
@@ -229,8 +233,7 @@ class RevocationLog {
   bool is_flash_outdated_ = false;
   /// Only its epoch and digest are known.
   std::optional<RevocationState> awaited_state_;
-  /// The state of the last order whose search for awaited_state_ failed. Neighbours offer it again.
-  std::optional<StateDigest> unproven_digest_;
+  StateSearch* state_search_;
   UnstoredState unstored_;
   /// Orders written since the last change of state although their heads added nothing.
   unsigned speculative_write_count_ = 0;

@@ -45,7 +45,7 @@ class StoredOrder {
   std::size_t find_upper_bound(const EncodedId& id) const {
     return find_upper_bound(id, 0, get_id_count());
   }
-  /// The same among the words in [low, high), which ascend.
+  /// Searches only the words in [low, high), which ascend.
   std::size_t find_upper_bound(const EncodedId& id, std::size_t low, std::size_t high) const;
   bool contains_id(const EncodedId& id) const;
   AssignmentTableId get_table_id() const { return header_.table_id; }

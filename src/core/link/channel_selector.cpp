@@ -12,8 +12,8 @@ constexpr int kMinFallbackDistance = 4;
 constexpr std::uint8_t kPumpFallbackCount = 16;
 /// How often each link tries kControlChannel again.
 constexpr Duration kControlProbeInterval = 60s;
-/// The same without a sign of a jam. A few lost frames have usually moved the link, and the visits
-/// of both its ends take 0.16 mA meanwhile.
+/// That interval without a sign of a jam. A few lost frames have usually moved the link, and the
+/// visits of both its ends take 0.16 mA meanwhile.
 constexpr Duration kQuietProbeInterval = 1s;
 /// A jammed node searches after this many failures, because its neighbour may not know of the jam.
 constexpr unsigned kJammedSearchFailureCount = 2;

@@ -130,15 +130,6 @@ bool DutyCycle::record_result(Neighbor& neighbor, const TransmitResult& result) 
   return true;
 }
 
-Instant DutyCycle::get_call_time(const Neighbor& neighbor) const {
-  const Instant now = environment_.get_time();
-  if (neighbor.is_pump || now < neighbor.awake_until) return now;
-  TransmitRequest request;
-  aim_at_sample(neighbor.drift, choose_phase(neighbor), get_sample_interval(neighbor.load.level),
-                neighbor.quality.get_failure_count(), request);
-  return request.start ? request.start->get_next(now) : now;
-}
-
 bool DutyCycle::is_same_phase(Instant first, Instant second) const {
   const Duration elapsed = std::chrono::abs(second - first);
   return std::chrono::abs(wrap_offset(elapsed, environment_.get_sample_interval())) <=

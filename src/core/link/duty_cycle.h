@@ -8,9 +8,9 @@ namespace fieldmesh {
 
 enum class BroadcastMode : std::uint8_t {
   kAwake,       // A short strobe, so that concurrent broadcasts use different channels.
-  kUrgent,      // The same for the front of a rotation, with less backoff outside a dense layout.
+  kUrgent,      // As kAwake, for a rotation's front, with less backoff outside a dense layout.
   kAll,         // In low power, the strobe lasts for a whole sample interval.
-  kAllInPhase,  // The same, timed so that the frame's arrival reveals the sender's sample phase.
+  kAllInPhase,  // As kAll, timed so that the frame's arrival reveals the sender's sample phase.
   kCongested,   // As kAllInPhase, with a strobe even if receivers are always on.
 };
 
@@ -38,10 +38,10 @@ class DutyCycle {
   void set_refused_flows(FlowMask scope, FlowMask refused);
   /// A busy relay samples more often, which its neighbours derive from the load that it reports.
   void set_load(LoadReport load);
-  /// The same for the load in a beacon, which replaces all earlier reports.
+  /// As set_load(), for the load in a beacon, which replaces all earlier reports.
   void set_advertised_load(LoadReport load);
   void keep_awake(Duration duration);
-  /// The same, and the radio ignores wake strobes for `ignore_duration`.
+  /// As keep_awake(), and the radio ignores wake strobes for `ignore_duration`.
   void join_wave(Duration duration, Duration ignore_duration);
   /// The strobes of a beacon occupy the channel for longer than a front of a rotation takes to
   /// pass.
@@ -60,8 +60,6 @@ class DutyCycle {
   void record_exchange(Neighbor& sender) const {
     sender.awake_until = environment_.get_time() + 2 * environment_.get_reply_timeout();
   }
-  /// Returns when a unicast that is requested now would start.
-  Instant get_call_time(const Neighbor& neighbor) const;
   /// `sampled_at` is exact, as the start of an authentic broadcast to BroadcastMode::kAllInPhase
   /// is.
   void record_phase(Neighbor& neighbor, Instant sampled_at) const;

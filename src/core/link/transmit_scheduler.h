@@ -32,7 +32,7 @@ class FrameSource {
   virtual Instant get_transmit_deadline() const = 0;
   /// Called at or after the deadline while the radio is idle. Starts at most one transmission.
   virtual void transmit_next(Instant now) = 0;
-  /// The same pair for the source's frames of TrafficClass::kBackground.
+  /// These two methods serve the source's frames of TrafficClass::kBackground.
   virtual bool has_background_frame() const { return false; }
   virtual void transmit_background_frame(Instant /*now*/) {}
   /// `neighbor` is null for a broadcast, and if the destination has been removed.

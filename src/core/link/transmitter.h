@@ -29,7 +29,7 @@ class Transmitter {
 
   bool is_idle() const { return scheduler_.is_idle(); }
   InterferenceLevel get_interference_level() const { return channels_.get_interference_level(); }
-  /// That of the last request.
+  /// The frame type of the last request.
   FrameType get_frame_type() const { return frame_type_; }
   void send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow = kControlFlow,
                     Direction direction = Direction::kNotDownward);

@@ -68,7 +68,7 @@ class MacContext {
   bool has_attempt() const { return attempt_channel_.has_value(); }
   /// As Phy::send_frame().
   RadioInstant send_frame(ByteView bytes, std::uint8_t channel);
-  /// The same for a frame that the caller does not keep.
+  /// As send_frame(), for a frame that the caller does not keep.
   RadioInstant send_short_frame(const ShortFrame& frame, std::uint8_t channel);
   const Transmission& get_last_transmission() const { return last_transmission_; }
   bool has_joined_wave() const {

@@ -18,7 +18,7 @@ class ToneDetector {
   bool is_checking() const { return remaining_check_count_ > 0; }
   /// The radio listens on a control channel, and has found the carrier busy.
   void handle_carrier();
-  /// The same if the carrier is busy, because interference raises no interrupt outside a sample.
+  /// Calls handle_carrier() if the carrier is busy. Outside a sample, that raises no interrupt.
   void poll_carrier();
   /// The radio returns from the other control channel, where it may have spent its sample.
   void replace_sample();

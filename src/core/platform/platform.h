@@ -9,6 +9,8 @@
 
 namespace fieldmesh {
 
+class StateSearch;
+
 class Clock {
  public:
   /// Monotonic time since boot. It advances during cryptography and flash operations.
@@ -42,6 +44,8 @@ struct Platform {
   Flash& flash;
   Radio& radio;
   UpdatePlatform update{};
+  /// Null unless the flash can have a key record without an id summary.
+  StateSearch* state_search = nullptr;
 };
 
 }  // namespace fieldmesh

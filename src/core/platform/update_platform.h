@@ -24,7 +24,7 @@ struct UpdatePlatform {
   Flash* flash = nullptr;
   /// The node relays every image, but activates only those for this board.
   UpdateName board{};
-  /// That of the running image's manifest, or 0 if it has none.
+  /// The serial in the running image's manifest, or 0 if it has none.
   std::uint32_t running_serial = 0;
   /// The running image has yet to confirm itself.
   bool is_on_trial = false;

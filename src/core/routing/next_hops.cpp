@@ -12,7 +12,7 @@ constexpr int kInvertedHopWeight = 32;
 /// Each origin adds its own offset below this to each neighbour's cost. That spreads origins over
 /// next hops of similar cost, and keeps the packets of one origin in order.
 constexpr Cost kSpreadCost = kUnitCost / 4;
-/// The same for a packet with a salt, whose origin seeks another path.
+/// Replaces kSpreadCost for a packet with a salt, whose origin seeks another path.
 constexpr Cost kSaltedSpreadCost = kMaxAlternateCost;
 /// The wait for a sample takes about as long as this many transmissions.
 constexpr Cost kSleepingHopCost = 3 * kUnitCost;

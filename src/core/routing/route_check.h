@@ -36,7 +36,7 @@ enum class SampleStatus : std::uint8_t {
 
 struct RouteCheckReply {
   RouteCheckNonce nonce{};
-  /// Those of the request, so that a relay can change neither.
+  /// Copied from the request, so that a relay can change neither.
   PacketDigest sample{};
   NodeId suspect{};
   SampleStatus status{};

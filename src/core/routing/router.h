@@ -39,7 +39,7 @@ class Router final : public FrameSource {
   void update_link_cost(const Neighbor& neighbor);
   /// Reports `evidence` to the NeighborMonitor, and applies the link's new cost at once.
   void report_failure(Neighbor& neighbor, Evidence evidence);
-  /// The same for every neighbour that can be the next hop towards `pump_id`.
+  /// Calls report_failure() for every neighbour that can be the next hop towards `pump_id`.
   void report_next_hop_failures(NodeId pump_id, Evidence evidence);
   void handle_link_change(const LinkEvent& event);
   void handle_state_change();

@@ -15,7 +15,7 @@ inline constexpr SequenceNumber kNoEnd{UINT32_MAX};
 
 /// Consecutive messages of one series and one holder. It begins where its predecessor ends.
 struct InventoryEntry {
-  /// That of the first message, or kUnknownStream if the messages are evicted or corrupt.
+  /// The stream of the first message, or kUnknownStream if the messages are evicted or corrupt.
   StreamId stream{};
   SequenceNumber end{};
   /// The pump that has acknowledged them, or this one if `is_queued`; kNoNode if it is unknown.

@@ -41,12 +41,12 @@ struct OutboxMessage {
 
 /// Consecutive messages that are intact and of one series, or that are all evicted or corrupt.
 struct OutboxRun {
-  /// That of the first message, or kUnknownStream.
+  /// The stream of the first message, or kUnknownStream.
   StreamId stream{};
   SequenceNumber end{};
 };
 
-/// Those of the recent streams, oldest first. The last stream is open and the others are closed.
+/// The marks of the recent streams, oldest first. Only the last stream is open.
 using InboxMarks = StaticVector<InboxMark, kInboxMarkCount>;
 
 /// Makes `position` the last mark. If `marks` is full, it evicts the oldest mark other than the one
@@ -73,7 +73,7 @@ enum class LedgerKind : std::uint8_t { kHolders, kSeries, kSettings };
 struct SpilledLedger {
   static constexpr std::uint64_t kNewest = UINT64_MAX;
 
-  /// That of the record before this one.
+  /// The position of the record before this one.
   std::uint64_t previous_position = 0;
   LedgerRecord record;
 };

@@ -105,7 +105,7 @@ class Outbox {
   PumpTime clock_origin_{};
   /// The first message of this boot that was appended with an origin.
   SequenceNumber dated_begin_ = kNoEnd;
-  /// That of the last TimeAnchor in `stream_`.
+  /// The origin of the last TimeAnchor in `stream_`.
   std::optional<PumpTime> stored_origin_;
   /// `stream_` is the first of this boot.
   bool is_first_stream_ = true;

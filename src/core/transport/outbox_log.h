@@ -71,7 +71,7 @@ class OutboxLog {
   std::uint32_t last_indexed_page_;
   /// Just after the message of the last completion record.
   SequenceNumber completion_end_{};
-  /// That of the newest SpilledLedger, or 0.
+  /// The position of the newest SpilledLedger, or 0.
   LogPosition spilled_position_ = 0;
   /// Around the last number that a search has missed, so that a gap of any length costs one scan.
   mutable Gap gap_;

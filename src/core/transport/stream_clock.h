@@ -40,7 +40,7 @@ constexpr PumpTime to_pump_time(Duration unix_time) {
 /// A message's whole send time, from which those of its neighbours in the stream are expanded.
 struct TimeAnchor {
   Uptime uptime{};
-  /// That of the boot that appended the message; zero if it is unknown.
+  /// The clock origin of the boot that appended the message; zero if it is unknown.
   PumpTime origin{};
 };
 

@@ -67,6 +67,4 @@ ChunkHash hash_chunk(Crypto& crypto, std::uint32_t serial, std::size_t chunk_ind
                            encode_integer<2>(chunk_index), chunk}));
 }
 
-ChunkHash get_next_hash(const UpdateChunk& chunk) { return take_prefix<ChunkHash>(chunk); }
-
 }  // namespace fieldmesh

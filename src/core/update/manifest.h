@@ -62,7 +62,6 @@ ByteBuffer<kManifestBytes> build_signed_message(const UpdateManifest& manifest);
 
 ChunkHash hash_chunk(Crypto& crypto, std::uint32_t serial, std::size_t chunk_index,
                      const UpdateChunk& chunk);
-ChunkHash get_next_hash(const UpdateChunk& chunk);
 inline ByteView get_content(const UpdateChunk& chunk) {
   return ByteView(chunk).subspan(sizeof(ChunkHash));
 }

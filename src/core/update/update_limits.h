@@ -13,7 +13,7 @@ inline constexpr std::size_t kMinPacedNeighborCount = 2;
 inline constexpr std::size_t kMaxPacedNeighborCount = 12;
 /// Serving one image costs a third of fetching it, so more clients would drain a few batteries.
 inline constexpr std::size_t kMaxUpdateClientCount = 2;
-/// The same for clients that have no other source.
+/// The limit for clients that have no other source.
 inline constexpr std::size_t kMaxUrgentClientCount = 4;
 /// Answers and offers to one peer, and requests that bring no chunk. A status takes one token, and
 /// a burst several: five images for each new manifest, and then 0.01 mA.

@@ -6,7 +6,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::uint8_t kVersion = 2;
-/// That of a command whose tag is followed by flags and valve versions.
+/// The format version of a command whose tag is followed by flags and valve versions.
 constexpr std::uint8_t kConditionalVersion = 3;
 constexpr std::uint8_t kHasIfVersion = 0x01;
 constexpr std::uint8_t kHasMinVersion = 0x02;

@@ -24,7 +24,7 @@ enum class ValveOutcome : std::uint8_t {
   kAbandoned = 6,    // An applied open, which Valve::abandon_opening() ended.
   kCancelled = 7,    // Withdrawn by a cancel, a later close or a possible move.
   kDuplicate = 8,    // A command whose request id the controller had already handled.
-  // The others arise only on a pump.
+  // The following outcomes arise only on a pump.
   kUnknown = 9,             // It may have run, and no longer can.
   kUncertain = 10,          // None yet. The command was queued at a restore.
   kUnknownClosed = 11,      // As kUnknown. Only versions up to 0.3.0 have stored and reported it.

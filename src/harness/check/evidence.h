@@ -13,7 +13,7 @@ struct Evidence {
 
   /// Returns the first time in `phase` at which `node` holds `order`, or kMaxTime.
   ScenarioTime find_hold_time(const Phase& phase, const SignedOrder& order, NodeIndex node) const;
-  /// The same for the first node of each component. The result is indexed by Component.
+  /// Returns the earliest hold time in each component, indexed by Component.
   std::vector<ScenarioTime> find_hold_times(const Phase& phase, const SignedOrder& order) const;
   /// True if the table that the sender of `command` held at the send, or a later one that was
   /// signed by `time`, gives the controller to another pump.

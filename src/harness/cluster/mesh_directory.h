@@ -28,7 +28,7 @@ class MeshDirectory {
   [[nodiscard]] Result<> create_directories() const;
   /// The file is durable only after sync_file_system().
   [[nodiscard]] Result<> write_identity(const Identity& identity) const;
-  /// The same for the flash image of a node that has not run yet.
+  /// As write_identity(), for the flash image of a node that has not run yet.
   [[nodiscard]] Result<> write_flash(NodeId id, MemoryFlash flash) const;
 
   /// The node must be stopped or paused.

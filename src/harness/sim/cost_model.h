@@ -34,7 +34,7 @@ inline constexpr CpuTime kRevokedIdReadCost = 25us;
 inline constexpr CpuTime kPackedChunkReadCost = 450us;
 /// Adding a stored id to the filter and the checksums.
 inline constexpr CpuTime kLoadedIdCost = 7us;
-/// The same for a newly revoked id, with verifying, counting and indexing it.
+/// Verifying, counting, indexing and loading a newly revoked id.
 inline constexpr CpuTime kNewIdCost = 17us;
 /// Enumerating a revoked id for a hash chain.
 inline constexpr CpuTime kScannedIdCost = 1500ns;

@@ -14,7 +14,8 @@ TestDevice::TestDevice(TestMesh& test_mesh, NodeId node_id)
       identity(
           id == kMeshPumpId || id == kSecondMeshPumpId
               ? mesh.authority.issue_identity(mesh.entropy, id, Role::kPump, kNoNode)
-              : mesh.authority.issue_identity(mesh.entropy, id, Role::kController, kMeshPumpId)) {
+              : mesh.authority.issue_identity(mesh.entropy, id, Role::kController, kMeshPumpId)),
+      state_search_(mesh.crypto) {
   reset_platform();
 }
 
@@ -25,7 +26,9 @@ void TestDevice::receive_frame(ByteView bytes, std::int8_t snr_db) {
 
 Instant TestDevice::get_time() { return mesh.get_time() - boot_time_; }
 
-Platform TestDevice::get_platform() { return {*this, mesh.entropy, mesh.crypto, flash, *this}; }
+Platform TestDevice::get_platform() {
+  return {*this, mesh.entropy, mesh.crypto, flash, *this, {}, &state_search_};
+}
 
 void TestDevice::reset_platform() {
   boot_time_ = mesh.get_time().time_since_epoch();

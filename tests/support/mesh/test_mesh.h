@@ -10,6 +10,7 @@
 #include "core/mesh_status.h"
 #include "flash/memory_flash.h"
 #include "harness/seeded_entropy.h"
+#include "migration/first_release_state.h"
 #include "support/auditing_crypto.h"
 
 namespace fieldmesh::test {
@@ -62,6 +63,7 @@ class TestDevice : public Clock, public Radio {
   /// A broadcast is never withdrawn: on a real radio it ends before the signature check does.
   void cancel_transmit() final { is_cancelled_ = request_.destination != kNoNode; }
 
+  FirstReleaseStateSearch state_search_;
   Duration boot_time_{};
   // On the mesh's clock.
   Instant timer_at_{};

@@ -116,7 +116,8 @@ inline Revocations make_id_range(std::size_t first, std::size_t count, std::size
 }
 
 struct ObservedLog final : Observer {
-  explicit ObservedLog(Flash& flash) : log(flash, test_crypto, kTestRoot.get_public_key(), *this) {}
+  explicit ObservedLog(Flash& flash, StateSearch* search = nullptr)
+      : log(flash, test_crypto, kTestRoot.get_public_key(), *this, {}, search) {}
 
   void on_revocation(NodeId id) override { reported_ids.push_back(id); }
 

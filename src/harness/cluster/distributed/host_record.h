@@ -31,7 +31,7 @@ struct HostIdentity {
 struct HostEvent {
   enum class Type {
     kBoot,       // The host is starting `nodes`.
-    kEmptyBoot,  // The same, with no data from an earlier boot.
+    kEmptyBoot,  // As kBoot, with no data from an earlier boot.
     kHeartbeat,  // The host still had power.
     kStop,   // A step that was due at `time` killed `nodes`; all that they reported precedes it.
     kCrash,  // The processes of `nodes` ended by themselves.

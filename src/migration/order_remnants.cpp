@@ -1,4 +1,4 @@
-#include "core/epoch/order_remnants.h"
+#include "migration/order_remnants.h"
 
 namespace fieldmesh {
 namespace {

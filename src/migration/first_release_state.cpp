@@ -1,8 +1,10 @@
-#include "core/epoch/first_release_state.h"
+#include "migration/first_release_state.h"
 
 #include <bitset>
 
+#include "core/epoch/id_reader.h"
 #include "core/epoch/state_hasher.h"
+#include "migration/order_remnants.h"
 
 namespace fieldmesh {
 namespace {
@@ -18,6 +20,16 @@ constexpr std::int64_t kMaxHashedIdCount = 1 << 18;
 /// By order index.
 using OrderSet = std::bitset<kMaxStoredOrderCount>;
 
+/// As merge_ids(), for the ids of `order` whose indexes are in `selected_ids`.
+void merge_selected_ids(const StoredOrder& order, const IdIndexSet& selected_ids,
+                        const EncodedId& after, IdBlock& ids) {
+  IdReader reader(order);
+  if (reader.seek_id(after)) reader.skip_id();
+  for (; reader.has_id(); reader.skip_id()) {
+    if (selected_ids[reader.get_index()] && !insert_sorted_id(reader.peek_id(), ids)) return;
+  }
+}
+
 /// As visit_stored_blocks(), without `skipped_orders` and with `extra_ids`. `selected_ids`
 /// restricts `new_order`.
 template <typename Visitor>
@@ -28,7 +40,11 @@ void visit_selected_blocks(const OrderStore& store, const StoredOrder* new_order
     for (std::size_t order_index = 0; order_index < store.get_order_count(); ++order_index) {
       if (!skipped_orders[order_index]) merge_ids(store.get_order(order_index), after, block);
     }
-    if (new_order != nullptr) merge_ids(*new_order, after, block, selected_ids);
+    if (selected_ids != nullptr) {
+      merge_selected_ids(*new_order, *selected_ids, after, block);
+    } else if (new_order != nullptr) {
+      merge_ids(*new_order, after, block);
+    }
     for (const EncodedId& id : extra_ids) {
       if (id > after) insert_sorted_id(id, block);
     }
@@ -201,11 +217,10 @@ bool search_remnant_ids(Flash& flash, Crypto& crypto, const OrderStore& store,
   return false;
 }
 
-}  // namespace
-
-bool completes_state(Flash& flash, Crypto& crypto, const OrderStore& store,
-                     const StoredOrder& new_order, const RevocationState& state,
-                     std::uint32_t max_rotation_count) {
+/// True if the ids of `store` and of `new_order`, which `store` lacks, include those of `state`.
+bool search_with_order(Flash& flash, Crypto& crypto, const OrderStore& store,
+                       const StoredOrder& new_order, const RevocationState& state,
+                       std::uint32_t max_rotation_count) {
   const OrderSet later_versions = find_later_versions(store);
   const auto search_ids = [&](const OrderSet& skipped_orders) {
     return search_remnant_ids(flash, crypto, store, skipped_orders, new_order, state,
@@ -215,13 +230,16 @@ bool completes_state(Flash& flash, Crypto& crypto, const OrderStore& store,
   return search_ids(later_versions) || (later_versions.any() && search_ids({}));
 }
 
-bool may_belong_to_state(const StoredOrder& order, const RevocationState& state) {
+}  // namespace
+
+bool FirstReleaseStateSearch::may_belong_to_state(const StoredOrder& order,
+                                                  const RevocationState& state) {
   return order.get_header().is_version_1() && order.get_id_count() != 0 &&
          order.get_id_count() + order.get_rotation_count() <= to_underlying(state.epoch);
 }
 
-bool includes_state(Crypto& crypto, const OrderStore& store, const RevocationState& state,
-                    std::uint32_t max_rotation_count) {
+bool FirstReleaseStateSearch::includes_state(const Query& query) {
+  const auto& [flash, store, state, max_rotation_count] = query;
   for (const OrderSet& candidate : {find_later_versions(store), OrderSet{}}) {
     OrderSet skipped_orders = candidate;
     StaticVector<std::size_t, kMaxNewerOrderCount> newest_indexes;
@@ -231,7 +249,7 @@ bool includes_state(Crypto& crypto, const OrderStore& store, const RevocationSta
     }
     // A Gray code enumerates the subsets of the newest orders.
     for (unsigned step = 1;; ++step) {
-      if (has_same_ids(crypto, store, skipped_orders, state, max_rotation_count)) return true;
+      if (has_same_ids(crypto_, store, skipped_orders, state, max_rotation_count)) return true;
       if (step == 1U << newest_indexes.size()) break;
       const std::size_t order_index = newest_indexes[std::countr_zero(step)];
       skipped_orders[order_index] = !skipped_orders[order_index];
@@ -240,17 +258,36 @@ bool includes_state(Crypto& crypto, const OrderStore& store, const RevocationSta
   return false;
 }
 
-bool has_passed_state(Flash& flash, Crypto& crypto, const OrderStore& store,
-                      const RevocationState& state, std::uint32_t max_rotation_count) {
+bool FirstReleaseStateSearch::has_passed_state(const Query& query) {
+  const auto& [flash, store, state, max_rotation_count] = query;
   std::optional<LogPosition> end = store.find_newest_position();
   for (std::size_t age = 0; end && age < kMaxNewerOrderCount; ++age) {
     const OrderStore earlier(flash, *end);
-    if (has_same_ids(crypto, earlier, {}, state, max_rotation_count)) return true;
+    if (has_same_ids(crypto_, earlier, {}, state, max_rotation_count)) return true;
     if (age == 0 &&
-        completes_state(flash, crypto, earlier, store.get_order(store.get_order_count() - 1), state,
-                        max_rotation_count))
+        search_with_order(flash, crypto_, earlier, store.get_order(store.get_order_count() - 1),
+                          state, max_rotation_count))
       return true;
     end = earlier.find_newest_position();
+  }
+  return false;
+}
+
+bool FirstReleaseStateSearch::completes_state(const Query& query, const StoredOrder& order) {
+  unproven_digest_.reset();
+  return search_with_order(query.flash, crypto_, query.store, order, query.state,
+                           query.max_rotation_count);
+}
+
+bool FirstReleaseStateSearch::would_hide_state(const Query& query, const StoredOrder& order,
+                                               const StateDigest& next_digest) {
+  if (may_belong_to_state(order, query.state)) return false;
+  for (std::size_t order_index = 0; order_index < query.store.get_order_count(); ++order_index) {
+    const StoredOrder stored = query.store.get_order(order_index);
+    if (!may_belong_to_state(stored, query.state) || !order.covers_order(stored)) continue;
+    if (unproven_digest_ != next_digest && completes_state(query, order)) return false;
+    unproven_digest_ = next_digest;
+    return true;
   }
   return false;
 }

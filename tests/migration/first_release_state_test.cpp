@@ -1,6 +1,7 @@
 // A log that awaits a state of version 0.1.0, of which only the epoch and the digest are known.
 #include <gtest/gtest.h>
 
+#include "migration/first_release_state.h"
 #include "support/storage/first_release_pages.h"
 #include "support/storage/revocation_fixture.h"
 
@@ -36,7 +37,7 @@ class AwaitedStateTest : public testing::Test {
     ASSERT_TRUE(node->log.has_lost_orders());
   }
   void restart_log() {
-    node.emplace(flash);
+    node.emplace(flash, &search.emplace(test_crypto));
     node->log.await_state(awaited);
   }
   bool has_recovered() const {
@@ -44,6 +45,7 @@ class AwaitedStateTest : public testing::Test {
   }
 
   MemoryFlash flash;
+  std::optional<FirstReleaseStateSearch> search;
   std::optional<ObservedLog> node;
   RevocationState awaited;
   Revocations cumulative;
@@ -87,6 +89,17 @@ TEST_F(AwaitedStateTest, CumulativeOrderWithoutNewerIdsRestoresAnyNumberOfIds) {
   upgrade_log(1, make_id_range(30000, 500));
   EXPECT_EQ(node->receive_order(cumulative.sign_order()), OrderOutcome::kApplied);
   EXPECT_TRUE(has_recovered());
+}
+
+TEST_F(AwaitedStateTest, HostWithoutASearchAcceptsOnlyTheAwaitedDigest) {
+  const Revocations lost = make_id_range(30000, 2);
+  upgrade_log(1, lost);
+  node.emplace(flash);
+  node->log.await_state(awaited);
+  ASSERT_TRUE(node->log.add_order(sign_version_1_order(make_id_range(30000, 1))));
+  EXPECT_TRUE(node->log.has_lost_orders());
+  ASSERT_TRUE(node->log.add_order(sign_version_1_order(lost)));
+  EXPECT_FALSE(node->log.has_lost_orders());
 }
 
 TEST_F(AwaitedStateTest, OtherOrderOfVersion1DoesNotEndTheWait) {

@@ -1,0 +1,1 @@
+fieldmesh_add_library(migration LINK fieldmesh::core)

@@ -1,0 +1,1 @@
+fieldmesh_add_test(migration LINK test_support)
