@@ -4,9 +4,9 @@ import json
 import os
 
 import pytest
+from authority.test_authority import run_on_terminal
 from released import released_data
 from released.released_passphrases import PASSPHRASE, RAW_PASSPHRASES
-from authority.test_authority import run_on_terminal
 
 SOURCES = ("file", "environment", "terminal")
 

@@ -19,7 +19,7 @@ from pathlib import Path
 from support.browser import Browser
 from support.local_mesh import PUMP, RELAY, ROSTER, SCENARIO, LocalMesh, wait_until
 from support.local_station import LocalStation
-from station.test_station_mqtt import DEVICE_TOPIC, Broker
+from support.mqtt_broker import DEVICE_TOPIC, Broker
 
 PUMP_COUNT = 12
 FIRST_ID = 100

@@ -14,10 +14,10 @@ from tempfile import TemporaryDirectory
 
 import pytest
 from support.browser import Browser
+from support.console_page import open_console
 from support.local_mesh import PUMP, RELAY, SCENARIO, LocalMesh, wait_until
 from support.local_station import LocalStation
 from support.program_support import ValveLogs, list_results, make_definition, read_irrigation_export
-from console.test_console import open_console
 
 PUMP_IDS = (1, 2, 3)
 BLOCKS = ("North", "Middle", "South")

@@ -11,9 +11,9 @@ import time
 from contextlib import closing, contextmanager
 from multiprocessing import Event, Process, SimpleQueue
 
+from support.http_requests import read_response, start_post
 from support.local_mesh import PUMP, RELAY
-from station.test_station_http_delays import read_response, start_post
-from station.test_station_mqtt import Broker
+from support.mqtt_broker import Broker
 
 READING_COUNT = 9_600_000
 CONTROLLER_COUNT = 3333

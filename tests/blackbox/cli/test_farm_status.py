@@ -7,10 +7,10 @@ import urllib.request
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from support.local_mesh import wait_until
-from console.test_console import browser
-from console.test_console_lockout import PHONE_WIDTH
 from cli.test_lockout import FARM_ROSTER, farm
+from console.test_console_lockout import PHONE_WIDTH
+from support.console_page import browser
+from support.local_mesh import wait_until
 
 __all__ = ["browser", "farm"]
 

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.local_mesh import PUMP, SCENARIO, TIMEOUT_S, wait_until
-from daemon.test_wall_clock import FakeClock
+from support.wall_clock import FakeClock
 
 OTHER_PUMP, OWN, FOREIGN, SPARE = 5, 2, 3, 4
 ROSTER = f"""id,role,x_m,y_m,pump_id,block,site

@@ -2,45 +2,14 @@
 
 import json
 import signal
-from contextlib import closing
 
-import pytest
-from support.browser import Browser
-from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.keys import Keys
+from support import console_page
+from support.console_page import MARKUP, get_row_selector, is_valve_open, open_console, submit_order
+from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 
-MARKUP = '<img src=x onerror="alert(1)"> & <b>Co</b>'
-
-
-@pytest.fixture
-def browser(station):
-    with closing(Browser()) as instance:
-        yield instance
-        assert instance.read_errors() == []
-
-
-def open_console(browser, station, *, with_token=True):
-    station.start_server()
-    browser.driver.get(f"{station.url}/#token={station.token}" if with_token else station.url)
-    browser.wait_for_text("#pump-summary", "updated")
-
-
-def get_row_selector(node_id):
-    return f'#rows [data-key="{node_id}"]'
-
-
-def submit_order(browser, text, expected_result):
-    browser.click_element("#show-order-dialog")
-    browser.enter_text("#order-text", text)
-    browser.click_element("#submit-order")
-    browser.wait_for_text("#order-result", expected_result)
-    browser.press_keys(Keys.ESCAPE)
-
-
-def is_valve_open(local_mesh):
-    with closing(local_mesh.connect_client(RELAY)) as client:
-        return client.call_method("valve_state")["open"]
+browser = console_page.browser
 
 
 def test_thief_is_locked_out_only_after_the_last_straggler_confirms(browser, station, local_mesh):

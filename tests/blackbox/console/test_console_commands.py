@@ -9,11 +9,11 @@ from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
 from unicodedata import normalize
 
 import pytest
-from console import test_console
+from support import console_page
+from support.console_page import get_row_selector, is_valve_open, open_console
 from support.local_mesh import LEAF, PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
-from console.test_console import get_row_selector, is_valve_open, open_console
 
-browser = test_console.browser
+browser = console_page.browser
 
 # Applies the fault in `nextFault` to the next open, between the page and the network.
 NETWORK_FAULT_SCRIPT = """

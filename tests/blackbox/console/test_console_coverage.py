@@ -2,11 +2,11 @@
 
 import shutil
 
-from console import test_console
+from support import console_page
+from support.console_page import MARKUP, get_row_selector, open_console
 from support.local_mesh import PUMP, RELAY, wait_until
-from console.test_console import MARKUP, get_row_selector, open_console
 
-browser = test_console.browser
+browser = console_page.browser
 
 
 def test_lost_disk_is_detailed_by_site(browser, station, local_mesh):

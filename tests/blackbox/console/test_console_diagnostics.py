@@ -3,8 +3,8 @@
 from contextlib import closing
 
 from support.browser import Browser
+from support.console_page import MARKUP, get_row_selector, open_console
 from support.local_mesh import LEAF, RELAY, wait_until
-from console.test_console import MARKUP, get_row_selector, open_console
 
 # The controllers are 180 m apart on one line, so only a link paints a long run of pixels.
 MEASURE_LONGEST_RUN = """

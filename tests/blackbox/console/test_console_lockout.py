@@ -4,8 +4,8 @@ import os
 import shutil
 
 from conftest import REPOSITORY_ROOT
+from support.console_page import browser, get_row_selector, open_console, submit_order
 from support.local_mesh import LEAF, PUMP, RELAY, THIEF
-from console.test_console import browser, get_row_selector, open_console, submit_order
 
 __all__ = ["browser"]
 

@@ -3,13 +3,13 @@
 import shutil
 import signal
 
-from console import test_console
 from cli import test_group_coverage
-from support.local_mesh import PUMP
-from console.test_console import get_row_selector, open_console, submit_order
 from cli.test_group_coverage import FOREIGN, OTHER_PUMP, OWN, SPARE
+from support import console_page
+from support.console_page import get_row_selector, open_console, submit_order
+from support.local_mesh import PUMP
 
-browser = test_console.browser
+browser = console_page.browser
 provisioned_network = test_group_coverage.provisioned_network
 
 

@@ -3,11 +3,11 @@
 import json
 
 import pytest
-from console import test_console
+from support import console_page
+from support.console_page import open_console
 from support.local_mesh import PUMP, wait_until
-from console.test_console import open_console
 
-browser = test_console.browser
+browser = console_page.browser
 
 TRANSFER_TIME_S = 12
 

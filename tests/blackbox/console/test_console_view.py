@@ -1,11 +1,11 @@
 """What the console shows on a phone, after a reload, and for readings that are not ASCII."""
 
 import pytest
-from console import test_console
+from support import console_page
+from support.console_page import get_row_selector, open_console
 from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
-from console.test_console import get_row_selector, open_console
 
-browser = test_console.browser
+browser = console_page.browser
 
 LIST_CLIPPED_ELEMENTS = """
 const width = Math.min(innerWidth, arguments[1]);

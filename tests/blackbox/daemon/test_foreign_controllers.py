@@ -4,11 +4,11 @@ import shutil
 import time
 
 import pytest
-from cli import test_moves
+from support import two_pump_farm
 from support.local_mesh import LEAF, PUMP, RELAY, wait_until
-from cli.test_moves import OLD_PUMP, ROSTER
+from support.two_pump_farm import OLD_PUMP, ROSTER
 
-provisioned_network = test_moves.provisioned_network
+provisioned_network = two_pump_farm.provisioned_network
 
 # For the other pump to report a confirmation that has followed its first summary.
 SUMMARY_DELAY_S = 5

@@ -3,11 +3,11 @@
 import shutil
 
 import pytest
-from cli import test_moves
+from support import two_pump_farm
 from support.local_mesh import LEAF, RELAY
-from cli.test_moves import OLD_PUMP
+from support.two_pump_farm import OLD_PUMP
 
-provisioned_network = test_moves.provisioned_network
+provisioned_network = two_pump_farm.provisioned_network
 
 
 @pytest.mark.parametrize("has_site_list", [True, False])

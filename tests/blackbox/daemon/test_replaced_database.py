@@ -9,9 +9,9 @@ import time
 from contextlib import closing
 
 import pytest
+from station.test_station_data import parse_csv
 from support.faulty_disk import FaultyDisk
 from support.local_mesh import LEAF, PUMP, RELAY, TIMEOUT_S, wait_until
-from station.test_station_data import parse_csv
 
 
 def save_database(station, path):

@@ -8,8 +8,8 @@ import time
 
 import pytest
 from cli import test_valves
-from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 from cli.test_valves import open_valve
+from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 
 device = test_valves.device
 

@@ -8,8 +8,8 @@ import subprocess
 from contextlib import closing, suppress
 
 import pytest
-from support.browser import Browser
 from conftest import REPOSITORY_ROOT
+from support.browser import Browser
 from support.local_mesh import find_free_port, wait_until
 
 END_MARKER = "end of block\n"

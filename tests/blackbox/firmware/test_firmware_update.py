@@ -5,9 +5,9 @@ import struct
 import time
 
 import pytest
+from firmware.test_firmware_node import wait_for_reading
 from support.emulated_board import FIRMWARE_DIRECTORY, UPDATE_OFFSET, EmulatedController
 from support.local_mesh import LEAF, PUMP, RELAY, wait_until
-from firmware.test_firmware_node import wait_for_reading
 from support.update_files import (
     UpdateSigner,
     build_requested_slot,

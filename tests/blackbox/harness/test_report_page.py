@@ -6,11 +6,11 @@ import re
 from contextlib import closing
 
 import pytest
-from support.browser import Browser
-from support.local_mesh import wait_until
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 from selenium.webdriver.support.select import Select
+from support.browser import Browser
+from support.local_mesh import wait_until
 
 UNREACHABLE_NAMES = ["</script><b>Far & away</b>", '=1+1,"a"', *(f"Côte {n}" for n in range(18))]
 # Two pumps at the ends of a double row of controllers.

@@ -10,10 +10,10 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
+from released.released_data import run_released_command, write_archive
 from support.local_mesh import PUMP, RELAY, ROSTER, SCENARIO, LocalMesh
 from support.local_station import LocalStation
-from released.released_data import run_released_command, write_archive
-from station.test_station_mqtt import Broker
+from support.mqtt_broker import Broker
 
 # Enough to wrap the outbox. The bridge publishes all but the last.
 DELIVERED_COUNT = 1301

@@ -12,10 +12,10 @@ from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 
-from support.local_mesh import SCENARIO, JsonObject, LocalMesh, wait_until
-from support.local_station import LocalStation
 from released.released_data import run_released_command, write_archive
 from released.released_moves import deliver_readings, make_readings
+from support.local_mesh import SCENARIO, JsonObject, LocalMesh, wait_until
+from support.local_station import LocalStation
 
 HOME_PUMP, TEMPORARY_PUMP = 1, 5
 # WRAPPED has evicted readings that were lost with the first disk of HOME_PUMP.

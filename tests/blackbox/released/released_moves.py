@@ -9,8 +9,8 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
-from support.local_mesh import SCENARIO, LocalMesh, wait_until
 from released.released_data import run_released_command, write_archive
+from support.local_mesh import SCENARIO, LocalMesh, wait_until
 
 HOME_PUMP, TEMPORARY_PUMP, REPLACED_PUMP, SUCCESSOR = 1, 5, 6, 9
 # The logs of the last two have evicted every reading from before the end of the move.

@@ -8,10 +8,10 @@ from contextlib import closing
 
 import pytest
 from released import released_data
-from station import test_station_mqtt
+from released.released_backlog import CLOSE_REQUEST_ID, DELIVERED_COUNT, make_reading
+from support import mqtt_broker
 from support.local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
 from support.local_station import LocalStation
-from released.released_backlog import CLOSE_REQUEST_ID, DELIVERED_COUNT, make_reading
 
 
 @pytest.fixture(params=["ea10695", "2455fc9", "4c7dd4c"])
@@ -64,7 +64,7 @@ def test_bridge_continues_from_the_released_position(release, local_mesh, tmp_pa
         DELIVERED_COUNT - 1
     )
     station.stop_server()
-    broker = test_station_mqtt.Broker(station, tmp_path)
+    broker = mqtt_broker.Broker(station, tmp_path)
     local_mesh.resources.callback(broker.client.loop_stop)
     broker.start_bridge()
     broker.wait_for_bridge(DELIVERED_COUNT)

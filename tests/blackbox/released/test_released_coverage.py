@@ -4,11 +4,9 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from released import released_data
-from released import released_farm
-from released import released_moves
-from support.local_mesh import PUMP, RELAY, wait_until
+from released import released_data, released_farm, released_moves
 from released.released_farm import create_station
+from support.local_mesh import PUMP, RELAY, wait_until
 
 # The pumps and the controllers of each archive
 NETWORKS = {

@@ -2,8 +2,7 @@
 
 import shutil
 
-from released import released_data
-from released import test_released_data
+from released import released_data, test_released_data
 from support.local_mesh import PUMP, RELAY
 
 release = test_released_data.release

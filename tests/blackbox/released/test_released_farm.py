@@ -6,11 +6,9 @@ from contextlib import closing
 
 import pytest
 from released import released_data
-from support.local_mesh import wait_until
 from released.released_farm import (
     BACKLOG,
     BACKLOGGED,
-    TEMPORARY_PUMP,
     CANCEL_REQUEST_ID,
     COMPLETED_REQUESTS,
     CONTROLLERS,
@@ -22,12 +20,14 @@ from released.released_farm import (
     QUEUED_REQUESTS,
     RETURNED,
     REVOKED,
+    TEMPORARY_PUMP,
     WRAPPED,
     create_station,
     query_pump,
     submit_request,
 )
 from released.released_moves import deliver_readings, make_readings
+from support.local_mesh import wait_until
 
 
 @pytest.fixture

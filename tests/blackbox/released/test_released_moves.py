@@ -5,21 +5,21 @@ from contextlib import closing
 
 import pytest
 from released import released_data
-from support.local_mesh import wait_until
 from released.released_farm import create_station
 from released.released_moves import (
-    TEMPORARY_PUMP,
     CONTROLLERS,
     HOME_PUMP,
     MOVED,
     PUMPS,
     READINGS_PER_PHASE,
     SUCCESSOR,
+    TEMPORARY_PUMP,
     WRAPPED_MOVED,
     WRAPPED_REFILLED,
     deliver_phase,
     make_readings,
 )
+from support.local_mesh import wait_until
 
 
 @pytest.fixture

@@ -3,8 +3,7 @@
 import base64
 
 import pytest
-from released import released_data
-from released import test_released_data
+from released import released_data, test_released_data
 from support.local_mesh import PUMP, RELAY, wait_until
 
 provisioned_network = test_released_data.provisioned_network

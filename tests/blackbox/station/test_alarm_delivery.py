@@ -5,11 +5,11 @@ import shutil
 import signal
 import subprocess
 
-from station import test_station_mqtt
+from support import mqtt_broker
 from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
-from daemon.test_wall_clock import FakeClock
+from support.wall_clock import FakeClock
 
-broker = test_station_mqtt.broker
+broker = mqtt_broker.broker
 
 SITE_NAME = "$(touch injected) `id`"
 

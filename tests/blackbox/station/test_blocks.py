@@ -4,16 +4,15 @@ import json
 from contextlib import closing
 
 import pytest
-from console import test_console
-from station import test_station_mqtt
-from support.local_mesh import LEAF, PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
 from selenium.webdriver import ActionChains
-from console.test_console import get_row_selector, open_console
+from support import console_page, mqtt_broker
+from support.console_page import get_row_selector, open_console
+from support.local_mesh import LEAF, PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
 
 BLOCK = "Côte <b>/#"
 
-broker = test_station_mqtt.broker
-browser = test_console.browser
+broker = mqtt_broker.broker
+browser = console_page.browser
 
 
 @pytest.fixture

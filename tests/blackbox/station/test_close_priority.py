@@ -4,9 +4,9 @@ import json
 
 import pytest
 from station import test_delayed_commands
-from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 from station.test_delayed_commands import list_actions
-from station.test_station_http_delays import OPEN, VALVE_PATH, read_response, start_post
+from support.http_requests import OPEN, VALVE_PATH, read_response, start_post
+from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 
 broker = test_delayed_commands.broker
 proxy = test_delayed_commands.proxy

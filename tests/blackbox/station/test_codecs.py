@@ -6,14 +6,13 @@ import json
 import time
 
 import pytest
-from console import test_console
-from station import test_station_mqtt
-from support.local_mesh import LEAF, PUMP, RELAY, wait_until
-from console.test_console import get_row_selector, open_console
 from console.test_console_view import LIST_CLIPPED_ELEMENTS
+from support import console_page, mqtt_broker
+from support.console_page import get_row_selector, open_console
+from support.local_mesh import LEAF, PUMP, RELAY, wait_until
 
-broker = test_station_mqtt.broker
-browser = test_console.browser
+broker = mqtt_broker.broker
+browser = console_page.browser
 
 MISSING_STATE = 4
 NAME = "=<b>moisture"

@@ -7,10 +7,10 @@ import time
 from contextlib import closing
 from pathlib import Path
 
-from station import test_station_mqtt
+from support import mqtt_broker
 from support.local_mesh import PUMP, RELAY, wait_until
 
-broker = test_station_mqtt.broker
+broker = mqtt_broker.broker
 DAY_MS = 86_400_000
 START_MS = 1_609_459_200_000  # 2021-01-01
 # The columns `state` and `valve_outcome`.

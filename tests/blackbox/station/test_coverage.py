@@ -7,8 +7,8 @@ import sqlite3
 import time
 from contextlib import closing
 
-from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 from station.test_diagnostics import get_diagnostics
+from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 
 READING_ALARMS = {"disk_lost", "readings_lost", "readings_unverified", "refill_in_progress"}
 

@@ -12,20 +12,14 @@ from pathlib import Path
 from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
 
 import pytest
-from station import test_station_mqtt
-from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 from paho.mqtt.client import Client as MqttClient
-from station.test_station_bridge_faults import publish_valve_command
-from station.test_station_http_delays import (
-    OPEN,
-    VALVE_PATH,
-    pause_process,
-    read_response,
-    start_post,
-)
+from support import mqtt_broker
+from support.bridge_faults import publish_valve_command
+from support.http_requests import OPEN, VALVE_PATH, read_response, start_post
+from support.local_mesh import PUMP, RELAY, TIMEOUT_S, pause_process, wait_until
 
-broker = test_station_mqtt.broker
-VALVE_TOPIC = f"{test_station_mqtt.DEVICE_TOPIC}/command/valve"
+broker = mqtt_broker.broker
+VALVE_TOPIC = f"{mqtt_broker.DEVICE_TOPIC}/command/valve"
 
 
 class OpenHoldingHandler(StreamRequestHandler):

@@ -6,17 +6,15 @@ import subprocess
 import time
 
 import pytest
-from console import test_console
-from cli import test_moves
-from station import test_station_mqtt
+from support import console_page, mqtt_broker, two_pump_farm
+from support.console_page import get_row_selector
 from support.local_mesh import LEAF, PUMP, RELAY, wait_until
 from support.local_station import LocalStation
 from support.program_support import list_results
-from console.test_console import get_row_selector
-from cli.test_moves import OLD_PUMP, SUCCESSOR, open_valve
+from support.two_pump_farm import OLD_PUMP, SUCCESSOR, open_valve
 
-browser = test_console.browser
-provisioned_network = test_moves.provisioned_network
+browser = console_page.browser
+provisioned_network = two_pump_farm.provisioned_network
 FAILOVER_LIMIT_S = 120
 PROGRAM_DELAY_S = 10
 
@@ -42,7 +40,7 @@ def test_standby_serves_a_dead_pumps_controllers_until_it_returns(
     browser, station, local_mesh, run_on_node, tmp_path
 ):
     local_mesh.start_nodes(LEAF, OLD_PUMP)
-    broker = test_station_mqtt.Broker(station, tmp_path)
+    broker = mqtt_broker.Broker(station, tmp_path)
     local_mesh.resources.callback(broker.client.loop_stop)
     broker.start_bridge()
     run_on_node(RELAY, "send", "before", "--wait")

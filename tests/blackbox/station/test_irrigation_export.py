@@ -7,11 +7,11 @@ import time
 
 import pytest
 from station import test_programs
-from station import test_station_mqtt
+from support import mqtt_broker
 from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 from support.program_support import make_definition, read_irrigation_export
 
-broker = test_station_mqtt.broker
+broker = mqtt_broker.broker
 logs = test_programs.logs
 
 

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 from released import released_data
-from support.local_mesh import PUMP, RELAY, TIMEOUT_S, LocalMesh, wait_until
 from station.test_station_data import parse_csv
+from support.local_mesh import PUMP, RELAY, TIMEOUT_S, LocalMesh, wait_until
 
 DAY_MS = 86_400_000
 JANUARY_FIRST_MS = 1_767_225_600_000  # Of 2026

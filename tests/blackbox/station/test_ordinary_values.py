@@ -4,10 +4,10 @@ import time
 from datetime import datetime, timedelta, timezone
 from urllib.parse import quote
 
-from station import test_station_mqtt
+from support import mqtt_broker
 from support.local_mesh import PUMP, RELAY
 
-broker = test_station_mqtt.broker
+broker = mqtt_broker.broker
 
 
 def test_whole_numbers_may_have_a_fraction_of_zero(station, broker, run_on_node):

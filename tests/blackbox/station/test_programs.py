@@ -5,14 +5,14 @@ import signal
 import time
 
 import pytest
-from console import test_console
+from console.test_console_view import LIST_CLIPPED_ELEMENTS
+from support import console_page
+from support.console_page import MARKUP, open_console
 from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 from support.program_support import ValveLogs, list_results, make_definition
-from console.test_console import MARKUP, open_console
-from console.test_console_view import LIST_CLIPPED_ELEMENTS
-from daemon.test_wall_clock import DAY_S, FakeClock
+from support.wall_clock import DAY_S, FakeClock
 
-browser = test_console.browser
+browser = console_page.browser
 
 
 @pytest.fixture

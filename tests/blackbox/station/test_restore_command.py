@@ -8,10 +8,10 @@ import signal
 import subprocess
 
 import pytest
-from released import released_data
-from support.local_mesh import PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
-from released.released_backlog import DELIVERED_COUNT
 from daemon.test_replaced_database import call_pump, export_payloads, open_reader
+from released import released_data
+from released.released_backlog import DELIVERED_COUNT
+from support.local_mesh import PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
 
 
 def restore_from(station, source):

@@ -9,40 +9,24 @@ from contextlib import closing, suppress
 from unittest.mock import patch
 
 import pytest
-from station import test_station_mqtt
+from support import mqtt_broker
+from support.bridge_faults import (
+    add_unheard_sites,
+    get_published_cursor,
+    publish_close_all,
+    publish_valve_command,
+    save_broker_state,
+    start_delayed_bridge,
+    wait_for_state,
+)
 from support.delayed_link import DelayedLink
 from support.faulty_disk import LIBRARY_PATH, FaultyDisk
+from support.http_requests import get_metrics
 from support.local_mesh import PUMP, RELAY, TIMEOUT_S, pause_process, wait_until
-from station.test_broker_configuration import ShippedBroker
-from station.test_station_http import get_metrics
-from station.test_station_mqtt import DEVICE_TOPIC
-
-broker = test_station_mqtt.broker
+from support.shipped_broker import ShippedBroker
 
 
-def start_delayed_bridge(station, broker, round_trip_s, **options):
-    link = station.mesh.resources.enter_context(DelayedLink(broker.port, round_trip_s, **options))
-    station.start_server("--mqtt-host=127.0.0.1", f"--mqtt-port={link.port}")
-    return link
-
-
-def publish_valve_command(station, broker, **fields):
-    token = (station.directory / "mqtt.token").read_text().strip()
-    payload = json.dumps({"token": token} | fields)
-    broker.client.publish(f"{DEVICE_TOPIC}/command/valve", payload, qos=1).wait_for_publish()
-
-
-def wait_for_state(broker, state):
-    wait_until(lambda: broker.queues["conn"].get(timeout=TIMEOUT_S).payload == state)
-
-
-def save_broker_state(broker):
-    broker.stop_server()
-    broker.start_server()
-
-
-def get_published_cursor(station):
-    return station.get_json("status")["mqtt"]["published_cursor"]
+broker = mqtt_broker.broker
 
 
 @pytest.mark.parametrize("is_station_running", [False, True])
@@ -127,24 +111,9 @@ def test_bridge_recovers_its_rate_after_the_round_trip_rises(station, broker):
     wait_until(lambda: get_published_cursor(station) == 600, timeout_s=30)
 
 
-def publish_close_all(station, broker, **fields):
-    token = (station.directory / "mqtt.token").read_text().strip()
-    command = {"token": token, "action": "close", "all": True} | fields
-    broker.client.publish(f"application/{PUMP}/device/group/command/valve", json.dumps(command))
-
-
 def close_all_valves(station, broker, timeout_s=TIMEOUT_S):
     publish_close_all(station, broker)
     return json.loads(broker.queues["response"].get(timeout=timeout_s).payload)["result"]
-
-
-def add_unheard_sites(station, count):
-    document = json.loads(station.site_list_path.read_text())
-    document["sites"] += [
-        {"id": node_id, "role": "controller", "site": f"Field {node_id}", "pump_id": PUMP}
-        for node_id in range(100, 100 + count)
-    ]
-    station.site_list_path.write_text(json.dumps(document))
 
 
 def test_response_that_outlasts_the_keepalive_arrives(station, broker):

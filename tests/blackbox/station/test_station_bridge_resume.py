@@ -8,18 +8,18 @@ import time
 from contextlib import closing
 
 import pytest
-from station import test_station_mqtt
-from support.delayed_link import DelayedLink
-from support.local_mesh import PUMP, TIMEOUT_S, wait_until
-from station.test_broker_configuration import ShippedBroker
-from station.test_station_bridge_faults import (
+from support import mqtt_broker
+from support.bridge_faults import (
     get_published_cursor,
     save_broker_state,
     start_delayed_bridge,
     wait_for_state,
 )
+from support.delayed_link import DelayedLink
+from support.local_mesh import PUMP, TIMEOUT_S, wait_until
+from support.shipped_broker import ShippedBroker
 
-broker = test_station_mqtt.broker
+broker = mqtt_broker.broker
 
 
 class AbortingLink(DelayedLink):

@@ -5,15 +5,11 @@ import signal
 import time
 
 import pytest
-from station import test_station_mqtt
+from support import mqtt_broker
+from support.bridge_faults import add_unheard_sites, publish_close_all, publish_valve_command
 from support.local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
-from station.test_station_bridge_faults import (
-    add_unheard_sites,
-    publish_close_all,
-    publish_valve_command,
-)
 
-broker = test_station_mqtt.broker
+broker = mqtt_broker.broker
 
 
 def restart_broker(broker, *settings):

@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import pytest
 from support.local_mesh import PUMP
-from daemon.test_wall_clock import DAY_S, FakeClock
+from support.wall_clock import DAY_S, FakeClock
 
 
 @pytest.mark.parametrize("has_later_reading", [False, True])

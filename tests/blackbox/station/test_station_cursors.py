@@ -7,9 +7,9 @@ import signal
 import time
 
 import pytest
+from station.test_station_data import parse_csv, start_export
 from support.faulty_disk import FaultyDisk
 from support.local_mesh import LEAF, PUMP, RELAY, THIEF, find_free_port, wait_until
-from station.test_station_data import parse_csv, start_export
 
 
 def restore_pump(station, backup, loss):

@@ -2,32 +2,20 @@
 
 import json
 import os
-import shutil
 import resource
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+from support.http_requests import VALVE_PATH, get_metrics
 from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
-from prometheus_client.parser import text_string_to_metric_families
-
-VALVE_PATH = f"controllers/{RELAY}/valve"
 
 
 def get_controllers(station):
     table = station.get_json("controllers")
     return {row[0]: dict(zip(table["columns"], row, strict=True)) for row in table["rows"]}
-
-
-def get_metrics(station):
-    status, content = station.send_request("/metrics")
-    assert status == 200
-    return {
-        " ".join([sample.name.removeprefix("fieldmesh_"), *sample.labels.values()]): sample.value
-        for family in text_string_to_metric_families(content.decode())
-        for sample in family.samples
-    }
 
 
 def test_rotation_names_stragglers_until_every_site_has_confirmed(local_mesh, station):

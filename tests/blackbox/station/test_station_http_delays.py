@@ -1,35 +1,14 @@
 """The HTTP server with slow clients, and with requests that waited while it was paused."""
 
 import http.client
-import json
 import signal
-import socket
 import time
 from contextlib import closing
 from pathlib import Path
 
 import pytest
+from support.http_requests import OPEN, VALVE_PATH, connect_socket, read_response, start_post
 from support.local_mesh import PUMP, RELAY, pause_process, wait_until
-
-VALVE_PATH = f"controllers/{RELAY}/valve"
-OPEN = {"action": "open", "duration_s": 600}
-
-
-def connect_socket(station):
-    host, port = station.url.removeprefix("http://").split(":")
-    return station.mesh.resources.enter_context(socket.create_connection((host, int(port)), 30))
-
-
-def start_post(station, path, connection=None, **fields):
-    connection = connection or station.create_connection()
-    station.mesh.resources.callback(connection.close)
-    headers = {"Authorization": f"Bearer {station.token}"}
-    connection.request("POST", f"/api/v1/{path}", json.dumps(fields), headers)
-    return connection
-
-
-def read_response(connection):
-    return json.loads(connection.getresponse().read())
 
 
 @pytest.mark.parametrize("prefix", [

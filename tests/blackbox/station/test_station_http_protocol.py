@@ -8,9 +8,8 @@ import socket
 from pathlib import Path
 
 import pytest
-from support.local_mesh import PUMP, wait_until
-from station.test_station_http import VALVE_PATH
-from station.test_station_http_delays import connect_socket, pause_process
+from support.http_requests import VALVE_PATH, connect_socket
+from support.local_mesh import PUMP, pause_process, wait_until
 
 
 def start_request(station, request_line, *header_lines, body=""):

@@ -3,9 +3,8 @@
 import signal
 import time
 
+from support.http_requests import VALVE_PATH, get_metrics, read_response, start_post
 from support.local_mesh import PUMP, RELAY, wait_until
-from station.test_station_http import VALVE_PATH, get_metrics
-from station.test_station_http_delays import read_response, start_post
 
 
 def test_expired_open_does_not_hide_an_interruption(local_mesh, station):

@@ -1,11 +1,11 @@
 """The station's cursors and request ids across orders that move controllers."""
 
-from cli import test_moves
+from support import two_pump_farm
 from support.local_mesh import LEAF, PUMP, RELAY, wait_until
 from support.local_station import LocalStation
-from cli.test_moves import OLD_PUMP, SUCCESSOR
+from support.two_pump_farm import OLD_PUMP, SUCCESSOR
 
-provisioned_network = test_moves.provisioned_network
+provisioned_network = two_pump_farm.provisioned_network
 
 
 def test_successor_does_not_reuse_the_cursors_of_the_pump_that_it_replaces(

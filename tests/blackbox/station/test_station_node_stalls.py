@@ -4,12 +4,11 @@ import json
 import signal
 
 import pytest
-from station import test_station_mqtt
-from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
-from station.test_station_bridge_faults import publish_valve_command, wait_for_state
-from station.test_station_http_delays import pause_process
+from support import mqtt_broker
+from support.bridge_faults import publish_valve_command, wait_for_state
+from support.local_mesh import PUMP, RELAY, TIMEOUT_S, pause_process, wait_until
 
-broker = test_station_mqtt.broker
+broker = mqtt_broker.broker
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -4,13 +4,13 @@ import resource
 import signal
 from contextlib import closing
 
-from console import test_console
-from support.faulty_disk import FaultyDisk
-from support.local_mesh import PUMP, RELAY, wait_until
 from daemon.test_damaged_database import restart_with_damaged_page
 from daemon.test_disk_faults import wait_for_storage_error
+from support import console_page
+from support.faulty_disk import FaultyDisk
+from support.local_mesh import PUMP, RELAY, wait_until
 
-browser = test_console.browser
+browser = console_page.browser
 
 
 def get_listed_position(station):
@@ -47,9 +47,9 @@ def test_table_keeps_a_known_position_during_a_storage_error(local_mesh, station
 
 def test_console_closes_a_valve_without_a_lockout_answer(browser, local_mesh, station, run_on_node):
     restart_with_damaged_page(local_mesh, station, run_on_node, "heard_devices")
-    test_console.open_console(browser, station)
+    console_page.open_console(browser, station)
     browser.wait_for_text("#verdict-reason", "heard_devices")
     assert browser.get_texts("#verdict") == ["Unknown"]
-    browser.click_element(test_console.get_row_selector(RELAY))
+    browser.click_element(console_page.get_row_selector(RELAY))
     browser.click_element("#close-valve")
-    wait_until(lambda: not test_console.is_valve_open(local_mesh))
+    wait_until(lambda: not console_page.is_valve_open(local_mesh))

@@ -12,13 +12,13 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from console import test_console
+from support import console_page
 from support.browser import LOOPBACK_NAME
+from support.console_page import get_row_selector, is_valve_open, submit_order
+from support.http_requests import VALVE_PATH
 from support.local_mesh import RELAY, TIMEOUT_S, find_free_port, wait_until
-from console.test_console import get_row_selector, is_valve_open, submit_order
-from station.test_station_http import VALVE_PATH
 
-browser = test_console.browser
+browser = console_page.browser
 
 EXAMPLE_PATH = Path(__file__).resolve().parents[3] / "packaging/config/nginx.conf"
 LOGIN = "operator:practice"

@@ -6,9 +6,9 @@ import time
 
 import pytest
 from station import test_delayed_commands
-from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 from station.test_delayed_commands import list_actions, publish_behind_backlog
-from station.test_station_http_delays import OPEN, VALVE_PATH, pause_process
+from support.http_requests import OPEN, VALVE_PATH
+from support.local_mesh import PUMP, RELAY, TIMEOUT_S, pause_process, wait_until
 
 broker = test_delayed_commands.broker
 proxy = test_delayed_commands.proxy

@@ -3,12 +3,12 @@
 import os
 import shutil
 
-from support.local_mesh import wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.remote.webelement import WebElement
+from support.local_mesh import wait_until
 
 # Resolves to the loopback address. Unlike that, it is no secure context over plain HTTP.
 LOOPBACK_NAME = "pump.test"
