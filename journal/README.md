@@ -12,6 +12,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [What the new transport costs](transport-redesign-cost.md)
 - [One radio protocol version for the whole release](protocol-version-7.md)
 - [Which interfaces grow with the farm](interface-scaling.md)
+- [Where the store, the tests and the code for old files live](source-layout.md)
 - [What a report may leave out](report-figures.md)
 - [The district: three storms, and what is still missed](district.md)
 
