@@ -15,7 +15,7 @@ GREETING_DELAY_S = 0.9
 
 
 class ForwardingHandler(StreamRequestHandler):
-    """Delays the greeting, and removes the time that only the pump's host can interpret."""
+    """Delays the greeting, and gives it the boot id of another host, whose clock is unusable."""
 
     def handle(self):
         self.server.is_connected.set()
@@ -24,7 +24,7 @@ class ForwardingHandler(StreamRequestHandler):
             connection.connect(str(self.server.daemon_path))
             replies = connection.makefile("rb")
             greeting = json.loads(replies.readline())
-            del greeting["accepted_us"], greeting["host_boot"]
+            greeting["host_boot"] = "0" * 16
             time.sleep(self.server.greeting_delay_s)
             self.wfile.write(json.dumps(greeting).encode() + b"\n")
             for request in self.rfile:
