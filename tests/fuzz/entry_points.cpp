@@ -14,7 +14,8 @@ constexpr std::array kTargets{
     &kNodeTarget,    &kWireTarget,       &kOrderTarget,    &kFlashTarget,      &kMediumTarget,
     &kSocketTarget,  &kRosterTarget,     &kScenarioTarget, &kCredentialTarget, &kMacTarget,
     &kSummaryTarget, &kAssignmentTarget, &kDutyTarget,     &kUpdateTarget,     &kSettingsTarget,
-    &kCodecTarget,   &kProgramTarget,    &kStandbyTarget};
+    &kCodecTarget,   &kProgramTarget,    &kStandbyTarget,  &kSerialTarget,     &kSignedFileTarget,
+    &kRecordTarget,  &kCommandTarget};
 const FuzzTarget* selected_target = nullptr;
 
 void select_target(std::span<char*> arguments) {

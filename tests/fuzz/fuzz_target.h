@@ -21,7 +21,7 @@ struct FuzzTarget {
 extern const FuzzTarget kWireTarget, kOrderTarget, kFlashTarget, kMediumTarget, kNodeTarget,
     kSocketTarget, kRosterTarget, kScenarioTarget, kCredentialTarget, kMacTarget, kSummaryTarget,
     kAssignmentTarget, kDutyTarget, kUpdateTarget, kSettingsTarget, kCodecTarget, kProgramTarget,
-    kStandbyTarget;
+    kStandbyTarget, kSerialTarget, kSignedFileTarget, kRecordTarget, kCommandTarget;
 
 inline void check_property(bool holds, const char* failure_message) {
   if (!holds) throw std::logic_error(failure_message);

@@ -3,7 +3,10 @@
 // An input is a power mode byte and a list of steps: action 1, node 1, argument 1, size 1, data.
 // NodeDevice checks the revocation rules, TestMesh detects busy loops, and AuditingCrypto detects
 // a repeated nonce.
+#include "core/update/activation.h"
+#include "core/update/updater.h"
 #include "fuzz/fuzz_target.h"
+#include "fuzz/sparse_flash.h"
 #include "support/mesh/scripted_device.h"
 
 namespace fieldmesh::fuzz {
@@ -34,6 +37,8 @@ enum class Action : std::uint8_t {
   kSendWakeFrame,   // The data is a mask for the body.
   kSendPing,
   kMoveController,  // The argument selects the controller and its new pump.
+  kStageUpdate,  // The argument is the serial. An odd one gives an activation of the previous one.
+  kDropLinkFrames,  // Only the frozen frames of updates still arrive.
   kCount,
 };
 
@@ -53,6 +58,10 @@ class NodeRun {
     nodes_ = {&mesh_.add_device<NodeDevice>(test::kMeshPumpId),
               &mesh_.add_device<NodeDevice>(kRelayId, {test::kMeshPumpId}),
               &mesh_.add_device<NodeDevice>(kLeafId, {kRelayId})};
+    for (std::size_t index = 0; index < nodes_.size(); ++index) {
+      nodes_[index]->update_platform.flash = &update_flashes_[index];
+      nodes_[index]->restart_node();
+    }
     insider_ =
         &mesh_.add_device<test::ScriptedDevice>(kInsiderId, {test::kMeshPumpId, kRelayId, kLeafId});
     for (const NodeDevice* node : nodes_) insider_->request_session(node->id);
@@ -123,6 +132,12 @@ class NodeRun {
           return header.type == FrameType{argument};
         };
         break;
+      case Action::kStageUpdate:
+        stage_update(*node.get_node().find_updater(), argument, data);
+        break;
+      case Action::kDropLinkFrames:
+        mesh_.should_drop = [](const FrameHeader& header) { return !is_frozen(header.type); };
+        break;
       default:
         mesh_.run_for(argument * argument * 100us);
     }
@@ -136,6 +151,23 @@ class NodeRun {
     for (std::uint32_t id = 100; selector >= 128 && id <= selector + 10U; ++id)
       ids.push_back(NodeId{id});
     return mesh_.authority.sign_revocation(ids).value().bytes;
+  }
+  /// An activation has `data` as its ranges.
+  void stage_update(Updater& updater, std::uint32_t serial, ByteView data) const {
+    const std::uint32_t image_serial = serial & ~1U;
+    SignedUpdate update =
+        mesh_.authority.sign_update({.kind = UpdateKind::kImage, .serial = image_serial},
+                                    ByteVector(std::size_t{10} * image_serial, 7));
+    if (serial != image_serial) {
+      const auto revision = encode_integer<8>(to_underlying(update.manifest.get_revision()));
+      ByteVector content(revision.begin(), revision.end());
+      std::ranges::copy(data, std::back_inserter(content));
+      update =
+          mesh_.authority.sign_update({.kind = UpdateKind::kActivation, .serial = serial}, content);
+    }
+    if (!updater.submit_manifest(update.manifest)) return;
+    for (const ChunkMessage& chunk : list_chunk_messages(update))
+      check_property(updater.submit_chunk(chunk).has_value(), "a signed chunk is refused");
   }
   void replay_frame(NodeDevice& node, std::size_t age, ByteView mask) {
     FrameBuffer frame =
@@ -177,6 +209,7 @@ class NodeRun {
     node.receive_frame(frame);
   }
 
+  std::array<SparseFlash, 3> update_flashes_;
   test::TestMesh mesh_;
   std::array<NodeDevice*, 3> nodes_{};
   test::ScriptedDevice* insider_ = nullptr;
@@ -212,6 +245,19 @@ void add_step_seeds(Seeds& seeds, Action seed_action, std::uint8_t seed_argument
   }
 }
 
+/// An image and its activation spread without any link session.
+void add_frozen_update_seed(Seeds& seeds) {
+  ByteVector& seed = seeds.emplace_back(ByteVector{0});
+  const auto add_step = [&seed](Action action, std::uint8_t argument) {
+    seed.insert(seed.end(), {to_underlying(action), 0, argument, 0});
+  };
+  add_step(Action::kStageUpdate, 100);
+  add_step(Action::kStageUpdate, 101);
+  add_step(Action::kDropLinkFrames, 0);
+  add_step(Action::kRestartNode, 0);
+  for (int index = 0; index < 10; ++index) add_step(Action::kAdvanceTime, UINT8_MAX);
+}
+
 Seeds generate_node_seeds() {
   Seeds seeds;
   for (std::uint8_t action = 0; action < to_underlying(Action::kCount); ++action) {
@@ -242,6 +288,8 @@ Seeds generate_node_seeds() {
                                                 .origin = test::kMeshPumpId,
                                                 .destination = kLeafId,
                                                 .search = UINT16_MAX}));
+  add_sealed(FrameType::kUpdate, encode_update_message(UpdateStatus{.is_request = true}));
+  add_frozen_update_seed(seeds);
   HostCrypto crypto;
   const FrameBuffer beacon =
       encode_beacon(crypto, kInsiderId, {}, {.counter = 1, .adverts = adverts});

@@ -1,9 +1,12 @@
-// What an operator gives the station: a codec file and the definition of a program.
+// What an operator gives the station: a codec file, the definition of a program, and a command.
 #include <cmath>
 
 #include "client/request.h"
 #include "fuzz/fuzz_target.h"
+#include "host/duration_text.h"
 #include "station/codec_set.h"
+#include "station/command_parser.h"
+#include "station/http_message.h"
 #include "station/program.h"
 
 namespace fieldmesh::fuzz {
@@ -74,9 +77,48 @@ Seeds generate_program_seeds() {
   return seeds;
 }
 
+/// The input is the target of an HTTP request, a line feed, and the body of an HTTP or MQTT
+/// command.
+void run_command_input(ByteView input) {
+  const std::string_view text = to_string_view(input);
+  const std::size_t target_size = std::min(text.find('\n'), text.size());
+  station::HttpRequest request;
+  request.set_target(text.substr(0, target_size));
+  check_property(request.path.size() <= target_size, "a decoded path is longer than its target");
+  for (const auto& [name, value] : request.parameters)
+    check_property(parse_duration(value).value_or(0) >= 0, "a duration is negative");
+
+  for (const std::optional<NodeId> controller : {std::optional<NodeId>{}, {NodeId{2}}}) {
+    for (const MessageKind kind : {MessageKind::kValve, MessageKind::kApplication}) {
+      const auto command = try_parse_input([&] {
+        client::Request body(text.substr(target_size));
+        return station::parse_command(kind, controller, body.take_optional<std::string>("id"),
+                                      body);
+      });
+      if (!command) continue;
+      client::Request node_request(command->request.dump());
+      const auto method = node_request.take_required<std::string>("method");
+      check_property(method != "valve_open" || controller || command->block,
+                     "a command opens all valves");
+    }
+  }
+}
+
+Seeds generate_command_seeds() {
+  Seeds seeds;
+  for (const std::string_view body :
+       {R"({"id": "a", "action": "open", "duration_s": 60, "expiry_s": 5, "if_version": "0-1"})",
+        R"({"action": "cancel", "message_id": "0123456789abcdef-7", "block": "North"})",
+        R"({"action": "close", "all": true})", R"({"payload": "00ff"})"}) {
+    seeds.add_text(fmt::format("/api/v1/a%20b?site=Long+Acre&every=1h30.5m#top\n{}", body));
+  }
+  return seeds;
+}
+
 }  // namespace
 
 const FuzzTarget kCodecTarget{"codec", run_codec_input, generate_codec_seeds};
+const FuzzTarget kCommandTarget{"command", run_command_input, generate_command_seeds};
 const FuzzTarget kProgramTarget{"program", run_program_input, generate_program_seeds};
 
 }  // namespace fieldmesh::fuzz

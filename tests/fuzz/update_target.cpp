@@ -2,8 +2,8 @@
 #include "authority/authority.h"
 #include "core/update/update_store.h"
 #include "core/wire/codec.h"
-#include "flash/memory_flash.h"
 #include "fuzz/fuzz_target.h"
+#include "fuzz/sparse_flash.h"
 
 namespace fieldmesh::fuzz {
 namespace {
@@ -18,29 +18,10 @@ SignedUpdate sign_fuzzed_image() {
                                             ByteVector(500, 7));
 }
 
-/// Has only the first image slot and the start of the second, which is all that one image needs.
-class FirstPagesFlash final : public Flash {
- public:
-  void read_bytes(std::size_t address, MutableByteView output) override {
-    std::ranges::fill(output, 0);
-    if (address < kFlashPageCount * kFlashPageBytes) flash_.read_bytes(address, output);
-  }
-  bool write_bytes(std::size_t address, ByteView bytes) override {
-    return flash_.write_bytes(address, bytes);
-  }
-  EraseProgress step_erase(std::size_t page_index) override {
-    return flash_.step_erase(page_index);
-  }
-  bool sync_writes() override { return flash_.sync_writes(); }
-
- private:
-  MemoryFlash flash_;
-};
-
 /// The input is a series of messages, each after its size.
 void run_update_input(ByteView input) {
   HostCrypto crypto;
-  FirstPagesFlash flash;
+  SparseFlash flash;
   UpdateStore store({&flash}, crypto, get_update_authority().get_root_key());
   for (Reader reader(input); reader.get_remaining_size() != 0;) {
     const ByteView bytes = reader.read_view(reader.read_u8());

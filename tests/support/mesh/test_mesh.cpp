@@ -27,7 +27,7 @@ void TestDevice::receive_frame(ByteView bytes, std::int8_t snr_db) {
 Instant TestDevice::get_time() { return mesh.get_time() - boot_time_; }
 
 Platform TestDevice::get_platform() {
-  return {*this, mesh.entropy, mesh.crypto, flash, *this, {}, &state_search_};
+  return {*this, mesh.entropy, mesh.crypto, flash, *this, update_platform, &state_search_};
 }
 
 void TestDevice::reset_platform() {

@@ -39,6 +39,8 @@ class TestDevice : public Clock, public Radio {
   const NodeId id;
   const Identity identity;
   MemoryFlash flash;
+  /// Takes effect at the next start of the node.
+  UpdatePlatform update_platform;
   /// Recorded, but without effect on the radio.
   ListenSettings listen_settings;
   /// Called for each request that is transmitted.
