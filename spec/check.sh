@@ -30,11 +30,13 @@ duty_key NONE none 3 3 1
 duty_key NONE none 2 4 2
 duty_key REFUSE_PAST_LIMIT convergence 2 3 1
 duty_key DIGEST_KEEPS_IDS_WHEN_CLOSED convergence 2 3 1
-duty_key DIGEST_KEEPS_IDS_WHEN_CANCELLED convergence 2 3 1
+duty_key DIGEST_KEEPS_IDS_WHEN_VOID convergence 2 3 1
 duty_key DIGEST_HAS_ONLY_COUNT secrecy 2 3 1
 duty_key ACCEPT_UNION bounded_damage 2 3 1
 duty_key REVOKE_PUMP bounded_damage 2 3 1
-duty_key ACCEPT_AFTER_CANCELLATION bounded_damage 2 3 1
+duty_key ACCEPT_WHEN_VOID bounded_damage 2 3 1
+duty_key ACCEPT_LATE_BROADCAST cancellation 2 3 1
+duty_key DROP_IDS_WHEN_RETIRED completeness 2 3 1
 duty_key FORGET_IDS_WHEN_CLOSED monotonicity 2 3 1
 duty_key APPLY_EVIDENCE permanence 2 3 1'
 

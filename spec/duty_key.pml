@@ -20,11 +20,15 @@
 #define LIMIT 2
 #define count_ids(ids) (((ids) & 1) + ((ids) >> 1 & 1) + ((ids) >> 2 & 1) + ((ids) >> 3 & 1))
 
+#define IN_FORCE 0
+#define RETIRED 1 /* Cancelled or replaced. */
+#define VOID 2
+
 typedef Node {
   /* All durable. */
   byte applied;  /* The duty orders whose ids the node refuses. */
   byte evidence; /* The duty order that has closed the key. */
-  bool is_cancelled;
+  byte phase;    /* What the root has signed about the key. */
   byte root_ids; /* What the root has taken over. */
 }
 
@@ -42,24 +46,28 @@ byte injected_ids;      /* Those that some node has applied from the thief. */
 /* ---- Rules ---- */
 
 #define is_closed(node) (node.evidence != 0)
-#define is_in_force(node) (!node.is_cancelled && !is_closed(node))
+#ifdef MUTATE_DROP_IDS_WHEN_RETIRED
+#define is_open(node) (node.phase == IN_FORCE && !is_closed(node))
+#else
+#define is_open(node) (node.phase != VOID && !is_closed(node))
+#endif
 
 /* The ids that the digest covers. */
 #if defined(MUTATE_DIGEST_KEEPS_IDS_WHEN_CLOSED)
-#define get_duty_ids(node) (!node.is_cancelled * node.applied)
-#elif defined(MUTATE_DIGEST_KEEPS_IDS_WHEN_CANCELLED)
-#define get_duty_ids(node) ((node.is_cancelled || !is_closed(node)) * node.applied)
+#define get_duty_ids(node) ((node.phase != VOID) * node.applied)
+#elif defined(MUTATE_DIGEST_KEEPS_IDS_WHEN_VOID)
+#define get_duty_ids(node) (!is_closed(node) * node.applied)
 #else
-#define get_duty_ids(node) (is_in_force(node) * node.applied)
+#define get_duty_ids(node) (is_open(node) * node.applied)
 #endif
-#define get_phase(node) (node.is_cancelled -> 2 : is_closed(node))
+#define get_prefix(node) (node.phase << 6 | is_closed(node) << 5 | (node.root_ids & 1) << 4)
 #ifdef MUTATE_DIGEST_HAS_ONLY_COUNT
-#define get_digest(node) (get_phase(node) << 5 | (node.root_ids & 1) << 4 | count_ids(get_duty_ids(node)))
+#define get_digest(node) (get_prefix(node) | count_ids(get_duty_ids(node)))
 #else
-#define get_digest(node) (get_phase(node) << 5 | (node.root_ids & 1) << 4 | get_duty_ids(node))
+#define get_digest(node) (get_prefix(node) | get_duty_ids(node))
 #endif
 #define get_epoch(node) \
-  (count_ids(node.root_ids) + (is_in_force(node) -> count_ids(node.applied) : LIMIT + get_phase(node)))
+  (count_ids(node.root_ids) + node.phase + (is_open(node) -> count_ids(node.applied) : LIMIT + 1))
 
 #define is_revoked(node, id) (((node.applied | node.root_ids) & (id)) != 0)
 /* What `lockout` requires before it says Yes. */
@@ -71,10 +79,16 @@ byte injected_ids;      /* Those that some node has applied from the thief. */
 #define is_delegated(id) ((id) != PUMP)
 #endif
 
-#ifdef MUTATE_ACCEPT_AFTER_CANCELLATION
+#ifdef MUTATE_ACCEPT_WHEN_VOID
 #define accepts_orders(node) (!is_closed(node))
 #else
-#define accepts_orders(node) is_in_force(node)
+#define accepts_orders(node) is_open(node)
+#endif
+
+#ifdef MUTATE_ACCEPT_LATE_BROADCAST
+#define accepts_broadcasts(node) true
+#else
+#define accepts_broadcasts(node) (node.phase == IN_FORCE)
 #endif
 
 #define exceeds_limit(node, id) (count_ids(node.applied | (id)) > LIMIT)
@@ -95,7 +109,7 @@ byte injected_ids;      /* Those that some node has applied from the thief. */
 /* ---- Properties ---- */
 
 /* Spin prints the asserted expression, so check.sh identifies a violation by these names. */
-hidden byte secrecy, monotonicity, bounded_damage, permanence;
+hidden byte cancellation, secrecy, monotonicity, bounded_damage, permanence, completeness;
 hidden byte scan_index, previous_epoch, previous_ids;
 bool is_converged = true;
 
@@ -110,7 +124,12 @@ inline update_properties() {
   for (scan_index : 0 .. NODE_COUNT - 1) {
     is_converged = is_converged && get_digest(other) == get_digest(self);
     check_property(secrecy, get_digest(other) != get_digest(self) ||
-                   (keeps_secret(self, other) && keeps_secret(other, self)))
+                   (keeps_secret(self, other) && keeps_secret(other, self)));
+#ifndef MUTATE_DIGEST_HAS_ONLY_COUNT /* It must violate secrecy too. */
+    /* `lockout` says Unknown for a closed key, and only the root declares a key void. */
+    check_property(completeness, get_digest(other) != get_digest(self) || is_closed(self) ||
+                   self.phase == VOID || other.applied == self.applied)
+#endif
   }
   skip
 }
@@ -138,7 +157,7 @@ inline begin_change() {
 inline end_change() {
   check_property(bounded_damage,
                  count_ids(self.applied) <= LIMIT && !is_revoked(self, PUMP) &&
-                 (!self.is_cancelled || self.applied == previous_ids));
+                 (self.phase != VOID || self.applied == previous_ids));
   check_property(monotonicity,
                  get_epoch(self) > previous_epoch && (previous_ids & ~self.applied) == 0);
   update_permanence();
@@ -162,10 +181,10 @@ inline add_order(id) {
   end_change()
 }
 
-inline add_cancellation() {
+inline add_delegation(next_phase) {
   begin_change();
-  self.is_cancelled = true;
-  self.evidence = 0;
+  self.phase = next_phase;
+  self.evidence = (self.phase != VOID) * self.evidence;
   end_change()
 }
 
@@ -177,26 +196,31 @@ inline add_root_ids(ids) {
 
 /* ---- Processes ---- */
 
-#define inject_order(id) \
-  attacks_left > 0 && needs_order(self, id) -> attacks_left--; \
+/* The thief is an unrevoked neighbour if `has_session`, and otherwise broadcasts. */
+#define inject_order(id, has_session) \
+  attacks_left > 0 && needs_order(self, id) && (has_session || accepts_broadcasts(self)) -> \
+  attacks_left--; check_property(cancellation, has_session || self.phase == IN_FORCE); \
   injected_ids = injected_ids | !exceeds_limit(self, id) * (id); add_order(id)
 
 proctype run_node(byte index) {
 end:
   do
   :: d_step { /* A hand-over never closes the key. */
-       !is_calm && is_new(self, STOLEN) && !exceeds_limit(self, STOLEN) -> add_order(STOLEN)
+       !is_calm && self.phase == IN_FORCE && is_new(self, STOLEN) &&
+       !exceeds_limit(self, STOLEN) -> add_order(STOLEN)
      }
-  :: d_step { !is_calm && !self.is_cancelled -> add_cancellation() }
+  :: d_step { !is_calm && self.phase < RETIRED -> add_delegation(RETIRED) }
+  :: d_step { !is_calm && self.phase < VOID -> add_delegation(VOID) }
   :: d_step { !is_calm && self.root_ids == 0 -> add_root_ids(STOLEN) }
-  :: d_step { inject_order(VICTIM_A) }
-  :: d_step { inject_order(VICTIM_B) }
-  :: d_step { inject_order(PUMP) }
+  :: d_step { inject_order(VICTIM_A, false) }
+  :: d_step { inject_order(VICTIM_A, true) }
+  :: d_step { inject_order(VICTIM_B, true) }
+  :: d_step { inject_order(PUMP, true) }
   :: d_step { /* A restart with an empty disk. Every other restart changes nothing. */
        crashes_left > 0 -> crashes_left--;
        self.applied = 0;
        self.evidence = 0;
-       self.is_cancelled = false;
+       self.phase = IN_FORCE;
        self.root_ids = 0;
        update_properties()
      }
@@ -214,7 +238,7 @@ end:
   :: d_step { transfer_order(VICTIM_A) }
   :: d_step { transfer_order(VICTIM_B) }
   :: d_step { differs && needs_evidence(self, peer.evidence) -> add_order(peer.evidence) }
-  :: d_step { peer.is_cancelled && !self.is_cancelled -> add_cancellation() }
+  :: d_step { peer.phase > self.phase -> add_delegation(peer.phase) }
   :: d_step { (peer.root_ids & ~self.root_ids) != 0 -> add_root_ids(peer.root_ids) }
   od
 }

@@ -83,7 +83,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A short pump outage hid a low battery and `key_contested`](device-report-lost.md)
 - [A downgrade misread new records](downgrade-misreads-new-records.md)
 - [Two late datagrams stopped a node's transmitter](duplicate-datagram-stops-transmitter.md)
-- [A duty order that crosses a delegation is lost without an alarm](duty-order-crosses-delegation.md)
+- [A duty order that crosses a delegation was lost without an alarm](duty-order-crosses-delegation.md)
 - [The readings of a controller's earlier disk were lost without a gap](earlier-disk-without-gap.md)
 - [A restart soon after an order lost the record of its ids](early-restart-forgets-corrupt-order.md)
 - [A lender's open runs after the borrower's close if no node in range knows of the loan](emptied-controller-forgets-loan.md)

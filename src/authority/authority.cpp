@@ -92,7 +92,7 @@ Result<std::vector<SignedOrder>> Authority::sign_cumulative_orders(
   const AssignmentRecord& assignments = ledger_.get_assignments();
   FIELDMESH_TRY(check_order_size(assignments.table, assignments.standbys, assignments.order_ids));
   const auto append_delegation = [&] {
-    if (ledger_.get_duty().state.get_serial() != 0) orders.push_back(sign_current_delegation());
+    if (ledger_.get_duty().get_serial() != 0) orders.push_back(sign_current_delegation());
     return std::move(orders);
   };
   if (ledger_.get_revoked_ids().size() <= kMaxOrderIdCount) {
@@ -116,8 +116,9 @@ Result<std::vector<SignedOrder>> Authority::sign_cumulative_orders(
 }
 
 Result<SignedOrder> Authority::sign_delegation(const Delegation& delegation,
-                                               const NodeIdSet& pump_ids) {
-  FIELDMESH_TRY(ledger_.record_delegation(delegation, pump_ids));
+                                               const NodeIdSet& pump_ids,
+                                               std::uint16_t void_serial) {
+  FIELDMESH_TRY(ledger_.record_delegation(delegation, pump_ids, void_serial));
   return sign_current_delegation();
 }
 
@@ -166,10 +167,10 @@ SignedOrder Authority::sign_order(const NodeIdSet& ids, const AssignmentRecord& 
 }
 
 SignedOrder Authority::sign_current_delegation() const {
-  const ByteVector words = ledger_.get_duty().encode_words();
-  return sign_contents({.kind = OrderKind::kDelegation,
-                        .duty_serial = ledger_.get_duty().state.get_serial(),
-                        .duty_words = words});
+  const DutyLedger& duty = ledger_.get_duty();
+  const ByteVector words = duty.get_newest().encode_words(duty.get_void_serial());
+  return sign_contents(
+      {.kind = OrderKind::kDelegation, .duty_serial = duty.get_serial(), .duty_words = words});
 }
 
 SignedOrder Authority::sign_contents(OrderContents contents) const {

@@ -78,9 +78,11 @@ class Authority {
   /// The last delegation follows, if there is one.
   [[nodiscard]] Result<std::vector<SignedOrder>> sign_cumulative_orders(
       std::optional<std::uint32_t> rotation_count = {});
-  /// Replaces the duty key. An empty `delegation` only cancels it.
+  /// Replaces the duty key. An empty `delegation` only cancels it. The keys up to `void_serial`
+  /// become void.
   [[nodiscard]] Result<SignedOrder> sign_delegation(const Delegation& delegation,
-                                                    const NodeIdSet& pump_ids = {});
+                                                    const NodeIdSet& pump_ids = {},
+                                                    std::uint16_t void_serial = 0);
 
   /// Fills in the size, the hash and the signature of `manifest`. No ledger records it.
   SignedUpdate sign_update(UpdateManifest manifest, ByteVector content) const;

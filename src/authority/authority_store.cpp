@@ -84,8 +84,8 @@ std::string format_state(const AuthorityState& state) {
     document["live_order_bytes"].push_back(order.is_withdrawn ? 0 : order.stored_bytes);
   }
   document["assignments"] = encode_record(state.ledger.get_assignments());
-  if (state.ledger.get_duty().state.get_serial() != 0)
-    document["duty_key"] = encode_duty_record(state.ledger.get_duty());
+  if (state.ledger.get_duty().get_serial() != 0)
+    document["duty_key"] = encode_duty_ledger(state.ledger.get_duty());
   document["sites"] = state.sites;
   document["retired_keys"] = encode_retired_keys(state.retired_keys);
   document["revoked_by_replacement"] = state.revoked_by_replacement;
@@ -127,7 +127,7 @@ AuthorityState convert_state(Json& document) {
       document.at("rotation_count"), document.at("live_orders"), document.at("token_index"),
       convert_record(document.at("assignments")),
       document.value("live_order_bytes", std::vector<std::size_t>{}),
-      document.contains("duty_key") ? parse_duty_record(document.at("duty_key")) : DutyRecord{});
+      document.contains("duty_key") ? parse_duty_ledger(document.at("duty_key")) : DutyLedger{});
   state.retired_keys = parse_retired_keys(document.value("retired_keys", Json::array()));
   state.revoked_by_replacement = document.value("revoked_by_replacement", NodeIdSet{});
   state.spare_records = parse_spare_records(document.value("spare_records", Json::array()));
@@ -150,15 +150,17 @@ AuthorityState convert_state(Json& document) {
 
 /// A delegation protects the pumps that it lists, and every higher id than its last.
 Result<> check_pumps_protected(const AuthorityState& state) {
-  const DutyRecord& duty = state.ledger.get_duty();
+  const DutyLedger::Records& records = state.ledger.get_duty().get_records();
   for (const Site& site : state.sites) {
-    if (site.role != Role::kPump || !duty.can_revoke_id(site.id) ||
-        state.ledger.get_revoked_ids().contains(site.id))
-      continue;
-    return make_input_error(
-        "the duty key could revoke the new pump {}; give it an id above {}, or first run "
-        "`fieldmesh authority cancel-duty-key` and submit that order",
-        site.id, duty.state.get_delegation().last_id);
+    if (site.role != Role::kPump || state.ledger.get_revoked_ids().contains(site.id)) continue;
+    for (auto entry = records.rbegin(); entry != records.rend(); ++entry) {
+      const auto& [serial, duty] = *entry;
+      if (!duty.can_revoke_id(site.id)) continue;
+      return make_input_error(
+          "duty key {0} could revoke the new pump {1}; give it an id above {2}, or first run "
+          "`fieldmesh authority cancel-duty-key --void {0}` and submit that order",
+          serial, site.id, duty.state.get_delegation().last_id);
+    }
   }
   return {};
 }

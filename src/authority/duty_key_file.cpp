@@ -18,7 +18,7 @@ DutyKeyFile convert_file(Json& document) {
   DutyKeyFile file{parse_hex_field<RootPublicKey>(document, "root_key"),
                    parse_hex_field<SealedSecret>(document, "sealed_secret"),
                    parse_duty_record(document.at("delegation")), document.at("order_count")};
-  if (const DutyState& state = file.record.state; !state.is_in_force(state.get_serial()))
+  if (file.record.state.get_serial() == 0 || !file.record.state.is_open())
     throw std::invalid_argument("serial or id_limit is 0, or revoked_ids exceeds id_limit");
   return file;
 }
@@ -65,6 +65,12 @@ Result<> record_duty_revocation(DutyKeyFile& file, const NodeIdSet& ids) {
   if (next.state.get_ids().size() != state.get_ids().size()) ++file.order_count;
   file.record = std::move(next);
   return {};
+}
+
+Result<DutyKeyFile> parse_duty_key_file(std::string text, const std::filesystem::path& path) {
+  return parse_document<DutyKeyFile>(
+      std::move(text), path, kDutyKeyFormat,
+      [](const std::string& json) { return Json::parse(json); }, convert_file);
 }
 
 Result<DutyKeyFile> load_duty_key_file(const std::filesystem::path& path) {

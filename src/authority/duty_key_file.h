@@ -22,6 +22,9 @@ struct DutyKeyFile {
 /// Adds an order for `ids` to `file`. Changes nothing if nodes would refuse that order.
 [[nodiscard]] Result<> record_duty_revocation(DutyKeyFile& file, const NodeIdSet& ids);
 
+/// Errors name `path`, from which `text` was read.
+[[nodiscard]] Result<DutyKeyFile> parse_duty_key_file(std::string text,
+                                                      const std::filesystem::path& path);
 [[nodiscard]] Result<DutyKeyFile> load_duty_key_file(const std::filesystem::path& path);
 [[nodiscard]] Result<> save_duty_key_file(const std::filesystem::path& path,
                                           const DutyKeyFile& file, bool may_overwrite);

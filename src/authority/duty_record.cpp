@@ -6,8 +6,7 @@
 namespace fieldmesh {
 
 bool DutyRecord::can_revoke_id(NodeId id) const {
-  return state.is_in_force(state.get_serial()) && id <= state.get_delegation().last_id &&
-         !pump_ids.contains(id);
+  return state.is_open() && id <= state.get_delegation().last_id && !pump_ids.contains(id);
 }
 
 void DutyRecord::merge_order(const OrderHead& head, ByteView order) {
@@ -18,8 +17,8 @@ void DutyRecord::merge_order(const OrderHead& head, ByteView order) {
   pump_ids = {ids.begin(), ids.end()};
 }
 
-std::vector<std::uint8_t> DutyRecord::encode_words() const {
-  const DutyWords delegation = encode_delegation(state.get_delegation());
+std::vector<std::uint8_t> DutyRecord::encode_words(std::uint16_t void_serial) const {
+  const DutyWords delegation = encode_delegation(state.get_delegation(), void_serial);
   std::vector<std::uint8_t> words(delegation.begin(), delegation.end());
   for (const NodeId id : pump_ids) std::ranges::copy(encode_node_id(id), std::back_inserter(words));
   return words;

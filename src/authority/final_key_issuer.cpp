@@ -17,7 +17,7 @@ constexpr std::string_view kFinalKeyLabel = "fieldmesh final key:";
 /// Returns the state digest of a node that has received every order of `ledger`.
 StateDigest compute_ledger_digest(Crypto& crypto, const OrderLedger& ledger) {
   RevocationState state{.rotation_count = ledger.get_rotation_count(),
-                        .duty = ledger.get_duty().state.compute_summary(crypto)};
+                        .duty = ledger.get_duty().compute_summary()};
   const AssignmentRecord& record = ledger.get_assignments();
   state.assignments.add_table(
       {record.version,

@@ -9,7 +9,9 @@
 namespace fieldmesh {
 namespace {
 
-static_assert(OrderLedger::kMaxLiveOrderCount < kMaxStoredOrderCount);
+// A key takes its delegation, an order for each id, and the one that closes it.
+static_assert(OrderLedger::kMaxLiveOrderCount + kMaxDutySerialCount * (kMaxDutyIdCount + 2) <
+              kMaxStoredOrderCount);
 static_assert(OrderLedger::kMaxLiveOrderBytes < kMaxStoredOrderBytes);
 
 /// The most that kMaxRevokedCount ids below kIndexedIdLimit take after compaction.
@@ -52,7 +54,7 @@ Result<> check_order_size(const AssignmentMap& table, const StandbyMap& standbys
 
 OrderLedger::OrderLedger(std::uint32_t rotation_count, const std::vector<NodeIdSet>& live_orders,
                          std::uint16_t token_index, AssignmentRecord assignments,
-                         const std::vector<std::size_t>& stored_bytes, DutyRecord duty)
+                         const std::vector<std::size_t>& stored_bytes, DutyLedger duty)
     : rotation_count_(rotation_count),
       token_index_(token_index),
       assignments_(std::move(assignments)),
@@ -82,13 +84,14 @@ std::size_t OrderLedger::count_table_bytes() const {
 std::uint32_t OrderLedger::get_max_rotation_count(std::uint32_t table_version) const {
   return kMaxEpoch - std::uint32_t{kMaxRevokedCount} -
          static_cast<std::uint32_t>(table_version * AssignmentState::kMaxTableCount) -
-         std::uint32_t{duty_.state.get_serial()} * DutyState::kEpochsPerSerial;
+         std::uint32_t{duty_.get_serial()} * DutyState::kEpochsPerSerial;
 }
 
 std::size_t OrderLedger::count_remaining_ids() const {
   const std::size_t capacity =
       std::min(kMaxRevokedCount,
-               (kMaxLiveOrderBytes - count_table_bytes()) * kMaxRevokedCount / kFullStateBytes);
+               (kMaxLiveOrderBytes - std::min(kMaxLiveOrderBytes, count_reserved_bytes())) *
+                   kMaxRevokedCount / kFullStateBytes);
   const auto first_unindexed = revoked_ids_.lower_bound(NodeId{kIndexedIdLimit});
   const std::size_t used_count =
       revoked_ids_.size() + std::distance(first_unindexed, revoked_ids_.end());
@@ -99,7 +102,7 @@ Epoch OrderLedger::get_epoch() const {
   AssignmentState assignments;
   assignments.add_table({.version = assignments_.version});
   return Epoch{rotation_count_ + static_cast<std::uint32_t>(revoked_ids_.size()) +
-               assignments.get_epoch_increment() + duty_.state.get_epoch_increment()};
+               assignments.get_epoch_increment() + duty_.compute_summary().epoch_increment};
 }
 
 Result<NodeIdSet> OrderLedger::record_revocation(const NodeIdSet& ids) {
@@ -139,9 +142,9 @@ Result<NodeIdSet> OrderLedger::record_ids(const NodeIdSet& ids, bool has_table) 
     if (!is_covered_by(order, required_ids)) others.push_back(&order);
   }
   LiveOrder merged{
-      absorb_orders({required_ids, others, new_id_count, has_table, count_table_bytes()})};
+      absorb_orders({required_ids, others, new_id_count, has_table, count_reserved_bytes()})};
   merged.stored_bytes = count_packed_bytes(merged.ids);
-  std::size_t log_bytes = count_table_bytes() + merged.stored_bytes;
+  std::size_t log_bytes = count_reserved_bytes() + merged.stored_bytes;
   std::size_t freed_bytes = 0;
   for (const LiveOrder& order : live_orders_)
     (is_covered_by(order, merged.ids) ? freed_bytes : log_bytes) += order.stored_bytes;
@@ -259,21 +262,37 @@ Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
   return {};
 }
 
-Result<> OrderLedger::record_delegation(const Delegation& delegation, const NodeIdSet& pump_ids) {
+Result<> OrderLedger::record_delegation(const Delegation& delegation, const NodeIdSet& pump_ids,
+                                        std::uint16_t void_serial) {
   if (delegation.id_limit > kMaxDutyIdCount) {
     return make_input_error("the limit of a duty key is {}, and must be at most {}",
                             delegation.id_limit, kMaxDutyIdCount);
   }
   // A key is issued only if its cancellation remains possible.
   const std::uint32_t serial_count = delegation.id_limit != 0 ? 2 : 1;
-  const std::uint32_t serial = duty_.state.get_serial();
+  const std::uint32_t serial = duty_.get_serial();
   if (serial + serial_count > UINT16_MAX ||
       rotation_count_ + serial_count * DutyState::kEpochsPerSerial >
           get_max_rotation_count(assignments_.version)) {
     return make_input_error("duty key serial {} exceeds the range of epochs", serial + 1);
   }
-  duty_.state.add_delegation(static_cast<std::uint16_t>(serial + 1), delegation);
-  duty_.pump_ids = pump_ids;
+  if (void_serial > serial)
+    return make_input_error("--void is {}, but the last serial is {}", void_serial, serial);
+  DutyLedger next = duty_;
+  next.add_delegation(delegation, pump_ids, void_serial);
+  std::size_t log_bytes = count_table_bytes() + next.count_retired_bytes();
+  for (const LiveOrder& order : live_orders_) log_bytes += order.stored_bytes;
+  // A cancellation only adds its own order to what the nodes can already hold.
+  const bool is_log_full =
+      delegation.id_limit != 0 && next.get_records().size() > 1 && log_bytes > kMaxLiveOrderBytes;
+  if (is_log_full || serial + serial_count - next.get_void_serial() > kMaxDutySerialCount) {
+    return make_input_error(
+        "nodes have no room for the orders of another retired duty key. Check that `fieldmesh "
+        "lockout` says Yes or Up to date, so that no such order is still cut off, and add --void "
+        "{}",
+        is_log_full ? serial : serial - 1);
+  }
+  duty_ = std::move(next);
   advance_token_index();
   return {};
 }

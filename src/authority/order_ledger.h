@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "authority/assignment_history.h"
-#include "authority/duty_record.h"
+#include "authority/duty_ledger.h"
 #include "core/base/types.h"
 #include "core/epoch/order.h"
 #include "host/result.h"
@@ -62,7 +62,7 @@ class OrderLedger {
   /// An order without an entry in `stored_bytes` is not packed, and one with 0 is withdrawn.
   OrderLedger(std::uint32_t rotation_count, const std::vector<NodeIdSet>& live_orders,
               std::uint16_t token_index = 0, AssignmentRecord assignments = {},
-              const std::vector<std::size_t>& stored_bytes = {}, DutyRecord duty = {});
+              const std::vector<std::size_t>& stored_bytes = {}, DutyLedger duty = {});
 
   std::uint32_t get_rotation_count() const { return rotation_count_; }
   /// The highest index of the token chain that may have been revealed.
@@ -71,8 +71,7 @@ class OrderLedger {
   std::optional<std::uint16_t> get_order_token_index() const;
   const NodeIdSet& get_revoked_ids() const { return revoked_ids_; }
   const AssignmentRecord& get_assignments() const { return assignments_; }
-  /// Has the ids of only those duty orders that merge_order() was given.
-  const DutyRecord& get_duty() const { return duty_; }
+  const DutyLedger& get_duty() const { return duty_; }
   /// The epoch of a node that has received every order.
   Epoch get_epoch() const;
   /// Their id sets are disjoint.
@@ -98,8 +97,9 @@ class OrderLedger {
   void withdraw_table();
   /// `rotation_count` must exceed the current count.
   [[nodiscard]] Result<> record_rotation(std::uint32_t rotation_count);
-  /// Gives `delegation` the next serial.
-  [[nodiscard]] Result<> record_delegation(const Delegation& delegation, const NodeIdSet& pump_ids);
+  /// Gives `delegation` the next serial, and voids the keys up to `void_serial`.
+  [[nodiscard]] Result<> record_delegation(const Delegation& delegation, const NodeIdSet& pump_ids,
+                                           std::uint16_t void_serial);
   /// Records an order that lists every revoked id, and the assignment table if
   /// fits_in_one_order(). Changes nothing if the ids exceed kMaxOrderIdCount.
   [[nodiscard]] Result<> record_cumulative_order();
@@ -126,6 +126,10 @@ class OrderLedger {
   /// An order with a table is not packed, so it absorbs few others.
   Result<NodeIdSet> record_ids(const NodeIdSet& ids, bool has_table);
   std::size_t count_table_bytes() const;
+  /// What the live orders cannot have of kMaxLiveOrderBytes.
+  std::size_t count_reserved_bytes() const {
+    return count_table_bytes() + duty_.count_retired_bytes();
+  }
   std::uint32_t get_max_rotation_count(std::uint32_t table_version) const;
 
   std::uint32_t rotation_count_ = 0;
@@ -133,7 +137,7 @@ class OrderLedger {
   std::vector<LiveOrder> live_orders_;  // Smallest first.
   NodeIdSet revoked_ids_;
   AssignmentRecord assignments_;
-  DutyRecord duty_;
+  DutyLedger duty_;
 };
 
 }  // namespace fieldmesh

@@ -21,6 +21,7 @@ OrderList convert_order_list(nlohmann::ordered_json& document) {
 struct VerifiedList {
   std::multimap<AssignmentTableId, ByteVector> root_orders;  // The table in force comes last.
   std::vector<ByteVector> duty_orders;
+  std::map<std::uint16_t, NodeIdSet> ids_by_serial;
   NodeRecords records;
 };
 
@@ -42,7 +43,9 @@ std::optional<OrderError> add_duty_order(VerifiedList& list, const ByteVector& o
     if (!verify_order_head(crypto, delegation.public_key, head)) continue;
     if (!are_ids_delegated({root_head, bytes}, head.duty_words)) return OrderError::kIdNotDelegated;
     list.records.duty_ids.insert(ids.begin(), ids.end());
-    if (list.records.duty_ids.size() > delegation.id_limit) return OrderError::kDutyLimitExceeded;
+    NodeIdSet& key_ids = list.ids_by_serial[head.duty_serial];
+    key_ids.insert(ids.begin(), ids.end());
+    if (key_ids.size() > delegation.id_limit) return OrderError::kDutyLimitExceeded;
     list.duty_orders.push_back(order);
     return std::nullopt;
   }

@@ -13,9 +13,9 @@ nlohmann::ordered_json encode_order_list(const std::vector<ByteVector>& orders,
 struct NodeRecords {
   NodeIdSet revoked_ids;
   NodeIdSet heard_ids;
-  /// The ids that the node's duty key has revoked there.
+  /// The ids that the node's duty keys have revoked there.
   NodeIdSet duty_ids;
-  /// Those of earlier duty keys. The node no longer has the delegations that verify them.
+  /// Those of void duty keys. The node no longer has the delegations that verify them.
   NodeIdSet unverified_duty_ids;
 };
 

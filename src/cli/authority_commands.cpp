@@ -36,21 +36,32 @@ struct WithdrawOptions {
   std::vector<std::string> ids;
 };
 
-/// Returns a line of print_state(), or nothing before the first delegation.
-std::string describe_duty_key(const AuthorityState& state) {
-  const DutyRecord& duty = state.ledger.get_duty();
-  const std::uint16_t serial = duty.state.get_serial();
-  if (serial == 0) return "";
-  constexpr std::string_view kLabel = "\n  duty key:       ";
-  if (!duty.state.is_in_force(serial))
-    return fmt::format("{}{}", kLabel, duty.state.is_closed() ? "closed" : "cancelled");
+std::string describe_duty_key(const DutyRecord& duty, const AuthorityState& state) {
+  if (duty.state.is_closed()) return "closed";
+  // Only a node knows whether the order was accepted.
+  if (!duty.state.is_open())
+    return "a cancellation is signed; `fieldmesh status` shows whether a node has it";
   const auto newer_count = std::ranges::count_if(state.sites, [&duty](const Site& site) {
     return site.role == Role::kController && !duty.can_revoke_id(site.id);
   });
   return fmt::format(
-      "{}serial {}, limit {}, {} known to be used{}", kLabel, serial,
-      duty.state.get_delegation().id_limit, duty.state.get_ids().size(),
+      "limit {}, {} known to be used{}", duty.state.get_delegation().id_limit,
+      duty.state.get_ids().size(),
       newer_count == 0 ? "" : fmt::format("; cannot revoke {} newer controller(s)", newer_count));
+}
+
+/// Returns the lines of print_state() for the newest delegation and for each retired key.
+std::string describe_duty_keys(const AuthorityState& state) {
+  const DutyLedger& ledger = state.ledger.get_duty();
+  std::string lines;
+  for (const auto& [serial, duty] : ledger.get_records()) {
+    const bool is_newest = serial == ledger.get_serial();
+    if (!is_newest && !duty.state.is_open() && !duty.state.is_closed()) continue;
+    lines +=
+        fmt::format("\n  {:<16}serial {}, {}", is_newest ? "duty key:" : "retired key:", serial,
+                    describe_duty_key(duty, state));
+  }
+  return lines;
 }
 
 void print_state(Output& output, std::string_view heading, const AuthorityState& state) {
@@ -69,9 +80,8 @@ void print_state(Output& output, std::string_view heading, const AuthorityState&
        {"remaining_id_count", ledger.count_remaining_ids()},
        {"assignments", encode_assignments(ledger.get_assignments().table)},
        {"rotation_count", ledger.get_rotation_count()},
-       {"duty_key", ledger.get_duty().state.get_serial() == 0
-                        ? nlohmann::ordered_json()
-                        : encode_duty_record(ledger.get_duty())},
+       {"duty_key", ledger.get_duty().get_serial() == 0 ? nlohmann::ordered_json()
+                                                        : encode_duty_ledger(ledger.get_duty())},
        {"epoch", ledger.get_epoch()}},
       fmt::format("{}\n"
                   "  root key:       {}\n"
@@ -84,7 +94,7 @@ void print_state(Output& output, std::string_view heading, const AuthorityState&
                   heading, root_key, state.sites.size(), ledger.get_revoked_ids().size(),
                   ledger.count_remaining_ids(), ledger.get_rotation_count(),
                   to_underlying(ledger.get_epoch()), changed_at.value_or("unknown")) +
-          describe_duty_key(state) + moves);
+          describe_duty_keys(state) + moves);
 }
 
 void warn_if_restored(const AuthorityState& state) {

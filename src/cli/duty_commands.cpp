@@ -15,6 +15,7 @@ struct DutyOptions {
   AuthorityOptions authority;
   std::string order_list_file;
   std::string order_file;
+  std::uint16_t void_serial = 0;
   bool is_confirmed = false;
 };
 
@@ -31,21 +32,44 @@ struct Signing {
   NodeIdSet taken_ids;
 };
 
-/// Adds the duty orders of `--orders` to `state`, and returns the ids that the root must revoke.
-Result<NodeIdSet> adopt_duty_ids(const DutyOptions& options, AuthorityState& state) {
-  const std::span<const NodeId> known_ids = state.ledger.get_duty().state.get_ids();
-  NodeIdSet ids(known_ids.begin(), known_ids.end());
-  std::erase_if(ids, [&](NodeId id) { return state.ledger.get_revoked_ids().contains(id); });
-  if (options.order_list_file.empty()) return ids;
-  FIELDMESH_TRY_ASSIGN(const NodeRecords node, adopt_duty_orders(options.order_list_file, state));
-  ids.insert(node.duty_ids.begin(), node.duty_ids.end());
+/// Adds the duty orders of `--orders` to `state`.
+Result<NodeRecords> read_node_records(const DutyOptions& options, AuthorityState& state) {
+  if (options.order_list_file.empty()) return {};
+  FIELDMESH_TRY_ASSIGN(NodeRecords node, adopt_duty_orders(options.order_list_file, state));
   if (!node.unverified_duty_ids.empty()) {
     std::cerr << fmt::format(
-        "WARNING: an earlier duty key has revoked ids {} at that node. Check them, and run "
+        "WARNING: a duty key that is now void has revoked ids {} at that node. Check them, and run "
         "`fieldmesh revoke` for them.\n",
         fmt::join(node.unverified_duty_ids, ", "));
   }
+  return node;
+}
+
+/// Returns the ids of duty keys for which `ledger` or `node` lacks an order of the root.
+NodeIdSet list_pending_ids(const NodeRecords& node, const OrderLedger& ledger) {
+  NodeIdSet ids = node.duty_ids;
+  for (const auto& [serial, duty] : ledger.get_duty().get_records())
+    ids.insert(duty.state.get_ids().begin(), duty.state.get_ids().end());
+  std::erase_if(ids, [&](NodeId id) {
+    return ledger.get_revoked_ids().contains(id) &&
+           (node.revoked_ids.contains(id) || !node.duty_ids.contains(id));
+  });
   return ids;
+}
+
+/// Adds the duty orders of `--orders` to `state`, and returns the ids that the root must revoke.
+Result<NodeIdSet> adopt_duty_ids(const DutyOptions& options, AuthorityState& state) {
+  FIELDMESH_TRY_ASSIGN(const NodeRecords node, read_node_records(options, state));
+  return list_pending_ids(node, state.ledger);
+}
+
+/// Returns the sentence of the confirmation that explains --void.
+std::string describe_voiding(const DutyOptions& options) {
+  if (options.void_serial == 0) return "";
+  return fmt::format(
+      " It voids the duty keys up to serial {}: a device that only they have revoked can get the "
+      "network key again, unless the root revokes it too.",
+      options.void_serial);
 }
 
 /// Asks to confirm `action` and the revocation of `ids`, and signs the latter.
@@ -59,7 +83,8 @@ Result<Signing> take_over_ids(const DutyOptions& options, AuthorityState& state,
     FIELDMESH_TRY_ASSIGN(preview, preview_order(registry, state.ledger, intent));
     preview.text += '\n';
   }
-  FIELDMESH_TRY(confirm_order(state, preview.text + action, options.is_confirmed));
+  FIELDMESH_TRY(confirm_order(state, preview.text + action + describe_voiding(options),
+                              options.is_confirmed));
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   Signing signing{std::move(authority), {}, ids};
   if (!ids.empty()) {
@@ -73,9 +98,9 @@ Result<> finish_signing(const DutyOptions& options, AuthorityStore& store, const
                         Output& output) {
   OrderLedger& ledger = store.get_state().ledger = signing.authority.get_ledger();
   FIELDMESH_TRY(store.save_state());
-  return emit_orders(output, signing.orders, ledger, options.order_file,
-                     {{"revoked_ids", signing.taken_ids},
-                      {"duty_key_serial", ledger.get_duty().state.get_serial()}});
+  return emit_orders(
+      output, signing.orders, ledger, options.order_file,
+      {{"revoked_ids", signing.taken_ids}, {"duty_key_serial", ledger.get_duty().get_serial()}});
 }
 
 Result<> run_delegate(const DelegateOptions& options, Output& output) {
@@ -112,9 +137,10 @@ Result<> run_delegate(const DelegateOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(file.sealed_secret, seal_duty_secret(secret, passphrase, entropy));
   const Delegation delegation =
       DutyKey(secret, state.root_key).make_delegation(options.id_limit, last_id);
-  FIELDMESH_TRY_ASSIGN(signing.orders.emplace_back(),
-                       signing.authority.sign_delegation(delegation, pump_ids));
-  file.record = signing.authority.get_ledger().get_duty();
+  FIELDMESH_TRY_ASSIGN(
+      signing.orders.emplace_back(),
+      signing.authority.sign_delegation(delegation, pump_ids, options.void_serial));
+  file.record = signing.authority.get_ledger().get_duty().get_newest();
   FIELDMESH_TRY(save_duty_key_file(options.key_file, file, /*may_overwrite=*/false));
   FIELDMESH_TRY(finish_signing(options, store, signing, output));
   if (!output.is_json()) {
@@ -126,9 +152,14 @@ Result<> run_delegate(const DelegateOptions& options, Output& output) {
 
 Result<> run_take_over(const DutyOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
-  FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, adopt_duty_ids(options, store.get_state()));
-  if (ids.empty())
-    return make_input_error("{} has no order of the last duty key", options.order_list_file);
+  FIELDMESH_TRY_ASSIGN(const NodeRecords node, read_node_records(options, store.get_state()));
+  NodeIdSet ids = list_pending_ids(node, store.get_state().ledger);
+  // The root's order for these may have named a final key without the duty orders.
+  if (ids.empty()) ids = node.duty_ids;
+  if (ids.empty()) {
+    return make_input_error("{} has no order of a duty key{}", options.order_list_file,
+                            node.unverified_duty_ids.empty() ? "" : " that is not void");
+  }
   FIELDMESH_TRY_ASSIGN(const Signing signing,
                        take_over_ids(options, store.get_state(), ids,
                                      "The duty key keeps what remains of its limit."));
@@ -139,13 +170,14 @@ Result<> run_cancel(const DutyOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   AuthorityState& state = store.get_state();
   FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, adopt_duty_ids(options, state));
-  if (state.ledger.get_duty().state.get_serial() == 0) {
+  if (state.ledger.get_duty().get_serial() == 0) {
     return make_input_error(
         "this authority knows of no duty key; if another copy has issued one, pass --orders");
   }
   FIELDMESH_TRY_ASSIGN(Signing signing,
                        take_over_ids(options, state, ids, "The order cancels the duty key."));
-  FIELDMESH_TRY_ASSIGN(signing.orders.emplace_back(), signing.authority.sign_delegation({}));
+  FIELDMESH_TRY_ASSIGN(signing.orders.emplace_back(),
+                       signing.authority.sign_delegation({}, {}, options.void_serial));
   return finish_signing(options, store, signing, output);
 }
 
@@ -158,6 +190,16 @@ CLI::Option* add_duty_options(CLI::App& command, DutyOptions& options) {
       .add_option("--orders", options.order_list_file,
                   "The output of `fieldmesh orders`, if a duty key has been used")
       ->type_name("FILE");
+}
+
+void add_void_option(CLI::App& command, DutyOptions& options) {
+  command
+      .add_option("--void", options.void_serial,
+                  "End the duty keys up to this serial for good, with any of their orders that "
+                  "the root has not taken over")
+      ->type_name("SERIAL")
+      ->transform(strip_leading_zeros)
+      ->check(CLI::Range(1, int{UINT16_MAX}));
 }
 
 }  // namespace
@@ -173,13 +215,16 @@ void add_duty_commands(CLI::App& group) {
       ->check(CLI::Range(std::size_t{1}, kMaxDutyIdCount));
   options.duty_passphrase.add_option(delegate);
   add_duty_options(delegate, options);
+  add_void_option(delegate, options);
 
   CLI::App& take_over = *group.add_subcommand(
       "take-over", "Record what the duty key has revoked, and sign it with the root key");
   add_duty_options(take_over, bind_action(take_over, run_take_over))->required();
   CLI::App& cancel = *group.add_subcommand(
       "cancel-duty-key", "Sign an order that ends the duty key; its revocations stay");
-  add_duty_options(cancel, bind_action(cancel, run_cancel));
+  DutyOptions& cancel_options = bind_action(cancel, run_cancel);
+  add_duty_options(cancel, cancel_options);
+  add_void_option(cancel, cancel_options);
 }
 
 }  // namespace fieldmesh

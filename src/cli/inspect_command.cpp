@@ -1,5 +1,6 @@
 // fieldmesh inspect: explains a credential. It never prints a secret.
 
+#include "authority/duty_key_file.h"
 #include "authority/site_registry.h"
 #include "cli/authority_options.h"
 #include "cli/commands.h"
@@ -26,7 +27,7 @@ struct TrustAnchor {
   std::optional<RootPublicKey> root_key;
   SiteRegistry registry{{}, {}};
   std::optional<NodeIdSet> revoked_ids;
-  DutyState duty;
+  DutyLedger duty;
 };
 
 Result<TrustAnchor> load_trust_anchor(const InspectOptions& options) {
@@ -42,10 +43,27 @@ Result<TrustAnchor> load_trust_anchor(const InspectOptions& options) {
   FIELDMESH_TRY_ASSIGN(AuthorityState state,
                        load_authority_file(get_authority_file_path(directory)));
   return TrustAnchor{state.root_key, SiteRegistry(std::move(state.sites), {}),
-                     state.ledger.get_revoked_ids(), state.ledger.get_duty().state};
+                     state.ledger.get_revoked_ids(), state.ledger.get_duty()};
 }
 
 const char* describe_validity(bool is_valid) { return is_valid ? "valid" : kInvalidSignature; }
+
+/// Only the authority knows a duty key, and only until it is void.
+std::optional<RootPublicKey> find_duty_public_key(const TrustAnchor& anchor, std::uint16_t serial) {
+  const auto entry = anchor.duty.get_records().find(serial);
+  if (entry == anchor.duty.get_records().end() || !entry->second.state.is_open())
+    return std::nullopt;
+  return entry->second.state.get_delegation().public_key;
+}
+
+void describe_revoked_ids(std::span<const NodeId> ids, const TrustAnchor& anchor, Json& json) {
+  json["revoked_ids"] = Json::array();
+  for (const NodeId id : ids) {
+    json["revoked_ids"].push_back(id);
+    const Site* const site = anchor.registry.find_site(id);
+    if (site != nullptr && !site->name.empty()) json["revoked_sites"].push_back(site->name);
+  }
+}
 
 Result<> describe_order(ByteView order, const TrustAnchor& anchor, Json& json) {
   const auto head = parse_order(order);
@@ -53,12 +71,12 @@ Result<> describe_order(ByteView order, const TrustAnchor& anchor, Json& json) {
   HostCrypto crypto;
   std::optional<RootPublicKey> key = anchor.root_key;
   if (head->kind == OrderKind::kDuty) {
-    key.reset();  // Only the authority knows a duty key, and only its last.
-    if (anchor.duty.is_in_force(head->duty_serial)) key = anchor.duty.get_delegation().public_key;
+    key = find_duty_public_key(anchor, head->duty_serial);
     json["signed_by_duty_key"] = head->duty_serial;
   } else if (head->kind == OrderKind::kDelegation) {
     const Delegation delegation = parse_delegation(head->duty_words);
     json["delegation"] = {{"serial", head->duty_serial},
+                          {"void_serial", parse_void_serial(*head, head->duty_words)},
                           {"id_limit", delegation.id_limit},
                           {"last_id", delegation.last_id},
                           {"pump_ids", list_protected_ids({*head, order})}};
@@ -76,13 +94,21 @@ Result<> describe_order(ByteView order, const TrustAnchor& anchor, Json& json) {
     if (const StandbyMap standbys = read_standbys(StoredOrder(*head, order)); !standbys.empty())
       json["standbys"] = encode_standbys(standbys);
   }
-  json["revoked_ids"] = Json::array();
-  for (const NodeId id : list_order_ids({*head, order})) {
-    json["revoked_ids"].push_back(id);
-    const Site* const site = anchor.registry.find_site(id);
-    if (site != nullptr && !site->name.empty()) json["revoked_sites"].push_back(site->name);
-  }
+  describe_revoked_ids(list_order_ids({*head, order}), anchor, json);
   return {};
+}
+
+/// The file has no signature, so the result is what its holder has recorded.
+Json describe_duty_key_file(const DutyKeyFile& file, const TrustAnchor& anchor) {
+  const DutyState& state = file.record.state;
+  Json json{{"kind", "duty key"},
+            {"root_key", encode_hex(file.root_key)},
+            {"serial", state.get_serial()},
+            {"id_limit", state.get_delegation().id_limit},
+            {"last_id", state.get_delegation().last_id},
+            {"pump_ids", file.record.pump_ids}};
+  describe_revoked_ids(state.get_ids(), anchor, json);
+  return json;
 }
 
 void describe_certificate(const Certificate& certificate, const TrustAnchor& anchor, Json& json) {
@@ -145,7 +171,7 @@ std::string format_fields(const Json& json) {
   if (json.value("signature", "") == "unchecked") {
     lines.emplace_back(
         json.contains("signed_by_duty_key")
-            ? "Only an authority whose duty key in force has this serial can verify the signature."
+            ? "Only the authority can verify the signature, and not for a closed or void duty key."
             : "Pass --authority or --identity to verify the signature.");
   }
   return fmt::to_string(fmt::join(lines, "\n"));
@@ -153,6 +179,14 @@ std::string format_fields(const Json& json) {
 
 Result<> run_inspect(const InspectOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(const std::string text, read_credential_text(options.credential));
+  if (text.starts_with('{')) {
+    FIELDMESH_TRY_ASSIGN(const DutyKeyFile file, parse_duty_key_file(text, options.credential));
+    FIELDMESH_TRY_ASSIGN(const TrustAnchor anchor, load_trust_anchor(options));
+    const Json json =
+        describe_duty_key_file(file, anchor.root_key == file.root_key ? anchor : TrustAnchor{});
+    output.print_result(json, format_fields(json));
+    return {};
+  }
   FIELDMESH_TRY_ASSIGN(const Credential credential, parse_credential(text));
   FIELDMESH_TRY_ASSIGN(const TrustAnchor anchor, load_trust_anchor(options));
   Json json{{"kind", get_credential_name(credential.kind)}};

@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "cli/node_connection.h"
+#include "client/lockout.h"
 #include "host/text.h"
 
 namespace fieldmesh {
@@ -7,7 +8,7 @@ namespace {
 
 std::string describe_duty_key(const client::DutyKeyStatus& key) {
   if (key.is_closed) return "closed: it has signed past its limit, or two share a serial";
-  if (key.id_limit == 0) return "cancelled";
+  if (key.id_limit == 0) return fmt::format("cancelled by serial {}", key.serial);
   return fmt::format("serial {}, has revoked {} of {}", key.serial, key.used_count, key.id_limit);
 }
 
@@ -32,7 +33,13 @@ std::string describe_status(const client::Status& status) {
                                     fmt::join(suspect.reporters, ", ")));
   }
   add_line("Revoked ids", status.revoked_count);
-  if (status.duty_key) add_line("Duty key", describe_duty_key(*status.duty_key));
+  if (const auto& key = status.duty_key) {
+    add_line("Duty key", describe_duty_key(*key));
+    const std::string ids =
+        key->unproven_ids.empty() ? "" : fmt::format("ids {}", fmt::join(key->unproven_ids, ", "));
+    if (const auto warning = client::describe_unproven_revocations(key->closed_serial, ids))
+      add_line("Warning", *warning);
+  }
   if (status.are_revocations_unconfirmed) {
     add_line("Witnesses", fmt::format("{} of {}; revocations unconfirmed", status.witness_count,
                                       status.required_witness_count));

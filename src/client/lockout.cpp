@@ -256,6 +256,7 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
                         });
   for (const NodeId id : revocations.value("unproven", std::vector<NodeId>{}))
     lockout.unproven.push_back({id, names[id]});
+  lockout.closed_duty_serial = revocations.value("closed_duty_serial", std::uint16_t{0});
   for (const NodeId id : query.required_ids) {
     if (!revoked_ids.contains(id)) lockout.required_not_revoked.push_back({id, names[id]});
   }
@@ -310,8 +311,24 @@ bool Lockout::is_complete() const {
 bool Lockout::is_final() const {
   return has_site_list && !is_pump_revoked && !has_dropped_devices && controller_count > 0 &&
          replaced_not_revoked.empty() && required_not_revoked.empty() && unproven.empty() &&
-         std::ranges::all_of(unconfirmed_pumps, is_excused) &&
+         closed_duty_serial == 0 && std::ranges::all_of(unconfirmed_pumps, is_excused) &&
          std::ranges::all_of(unconfirmed_controllers, is_excused);
+}
+
+std::optional<std::string> describe_unproven_revocations(std::uint16_t closed_serial,
+                                                         std::string_view devices) {
+  if (closed_serial != 0) {
+    return fmt::format(
+        "Duty key {0} is closed, so nodes may disagree on what it has revoked{1}. Revoke the "
+        "devices that its holder has named, and run `fieldmesh authority cancel-duty-key --orders "
+        "FILE --void {0}`.",
+        closed_serial, devices.empty() ? "" : fmt::format(": here {}", devices));
+  }
+  if (devices.empty()) return std::nullopt;
+  return fmt::format(
+      "A duty key that is now void has revoked {}, and other devices may lack that order. Run "
+      "`fieldmesh revoke` with the root key.",
+      devices);
 }
 
 Verdict make_verdict(const Lockout& lockout) {
@@ -334,12 +351,10 @@ Verdict make_verdict(const Lockout& lockout) {
     return {"No", fmt::format("This pump lacks the revocation of {}. Submit its order.",
                               describe_devices(lockout.required_not_revoked))};
   }
-  if (!lockout.unproven.empty()) {
-    return {"Unknown",
-            fmt::format("A duty key that is now cancelled or closed has revoked {}, and other "
-                        "devices may lack that order. Revoke it with the root key.",
-                        describe_devices(lockout.unproven))};
-  }
+  if (const auto reason = describe_unproven_revocations(
+          lockout.closed_duty_serial,
+          lockout.unproven.empty() ? "" : describe_devices(lockout.unproven)))
+    return {"Unknown", *reason};
   if (lockout.has_dropped_devices) {
     return {"Unknown",
             "Another pump has reported more devices than a farm can have, so this pump has not "
@@ -478,6 +493,7 @@ Json encode_lockout(const Lockout& lockout, std::size_t max_controller_count) {
           {"revoked", encode_devices(lockout.revoked)},
           {"replaced_not_revoked", encode_devices(lockout.replaced_not_revoked)},
           {"unproven", encode_devices(lockout.unproven)},
+          {"closed_duty_serial", lockout.closed_duty_serial},
           {"unconfirmed_pumps", encode_devices(lockout.unconfirmed_pumps)},
           {"unconfirmed_controllers",
            encode_devices(lockout.unconfirmed_controllers, max_controller_count)}};

@@ -48,8 +48,10 @@ struct Lockout {
   std::vector<NamedDevice> revoked;  // The queried devices, and then the newest first.
   /// The site list has replaced these devices, but they still get every key.
   std::vector<NamedDevice> replaced_not_revoked;
-  /// Revoked here by a duty key that is cancelled or closed. The state's key does not exclude them.
+  /// Revoked here by a duty key that is closed or void. The state's key does not exclude them.
   std::vector<NamedDevice> unproven;
+  /// If not 0, other nodes may refuse ids from this duty key that the pump lacks.
+  std::uint16_t closed_duty_serial = 0;
   std::size_t pump_count = 0;
   std::size_t controller_count = 0;
   /// Spares that no pump has heard. They are in neither count above.
@@ -73,6 +75,11 @@ struct Verdict {
 };
 
 Verdict make_verdict(const Lockout& lockout);
+
+/// Says what the root must do about a closed duty key, or else about unproven ids. `devices` names
+/// those ids. Returns nullopt if `closed_serial` is 0 and `devices` is empty.
+std::optional<std::string> describe_unproven_revocations(std::uint16_t closed_serial,
+                                                         std::string_view devices);
 
 struct LockoutQuery {
   /// Devices that must be among the revoked ones.

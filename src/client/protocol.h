@@ -123,6 +123,11 @@ struct DutyKeyStatus {
   std::uint32_t id_limit = 0;  // 0 after a cancellation.
   std::size_t used_count = 0;
   bool is_closed = false;
+  std::uint16_t void_serial = 0;
+  /// The highest serial of a closed key that is not void, or 0.
+  std::uint16_t closed_serial = 0;
+  /// Revoked at this node by a closed or void key, and not by the root.
+  std::vector<NodeId> unproven_ids;
 };
 
 struct Status {

@@ -275,10 +275,10 @@ void to_json(Json& json, const Status& status) {
           {"drop_counts", status.drop_counts},
           {"storage_error", status.storage_error ? Json(*status.storage_error) : Json()}};
   if (const auto& key = status.duty_key) {
-    json["duty_key"] = {{"serial", key->serial},
-                        {"id_limit", key->id_limit},
-                        {"used_count", key->used_count},
-                        {"closed", key->is_closed}};
+    json["duty_key"] = {{"serial", key->serial},           {"id_limit", key->id_limit},
+                        {"used_count", key->used_count},   {"closed", key->is_closed},
+                        {"void_serial", key->void_serial}, {"closed_serial", key->closed_serial},
+                        {"unproven", key->unproven_ids}};
   }
 }
 
@@ -312,8 +312,9 @@ void from_json(const Json& json, Status& status) {
     status.storage_error = error.get<std::string>();
   }
   if (const auto key = json.find("duty_key"); key != json.end())
-    status.duty_key = {key->at("serial"), key->at("id_limit"), key->at("used_count"),
-                       key->at("closed")};
+    status.duty_key = {key->at("serial"),  key->at("id_limit"),    key->at("used_count"),
+                       key->at("closed"),  key->at("void_serial"), key->at("closed_serial"),
+                       key->at("unproven")};
 }
 
 void to_json(Json& json, const Event& event) {

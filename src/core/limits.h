@@ -50,6 +50,8 @@ inline constexpr std::size_t kMaxOrderHeadBytes = 172;
 
 /// The highest limit of a duty key. One head holds that many ids.
 inline constexpr std::size_t kMaxDutyIdCount = 25;
+/// The most serials that are not void: that of the newest delegation, and the retired ones.
+inline constexpr std::size_t kMaxDutySerialCount = 7;
 /// Ids that duty keys have revoked, and the root has not: those of ten keys.
 inline constexpr std::size_t kMaxHeldDutyIdCount = 10 * kMaxDutyIdCount;
 

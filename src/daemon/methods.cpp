@@ -53,10 +53,15 @@ client::Status get_status(NodeHost& host, const Request& request) {
                         .witness_count = quarantine.witness_count,
                         .required_witness_count = quarantine.required_witness_count};
   status.is_restored = host.get_role().has_detected_restore();
-  if (const DutyState& duty = host.get_node().find_revocation_log()->get_duty_log().get_state();
-      duty.get_serial() != 0) {
-    status.duty_key = {duty.get_serial(), duty.get_delegation().id_limit, duty.get_ids().size(),
-                       duty.is_closed()};
+  const RevocationLog& revocations = *host.get_node().find_revocation_log();
+  if (const DutyState& duty = revocations.get_duty_log().get_state(); duty.get_serial() != 0) {
+    status.duty_key = {duty.get_serial(),
+                       duty.get_delegation().id_limit,
+                       duty.get_ids().size(),
+                       duty.is_closed(),
+                       revocations.get_duty_log().get_void_serial(),
+                       find_closed_serial(revocations),
+                       list_unproven_ids(revocations)};
   }
   status.pump = host.get_role().get_pump_id();
   if (mesh.key_commitment) status.key_id = take_prefix<client::KeyId>(*mesh.key_commitment);
@@ -88,6 +93,7 @@ Json list_revocations(NodeHost& host, Request& request) {
   if (!first_id || revoked_offset) add_revoked_page(host, revoked_offset.value_or(0), result);
   if (revoked_offset) return result;
   result["unproven"] = list_unproven_ids(*host.get_node().find_revocation_log());
+  result["closed_duty_serial"] = find_closed_serial(*host.get_node().find_revocation_log());
   const auto order = host.get_node().find_assignment_order();
   AssignmentMap table = order ? read_assignments(*order) : AssignmentMap{};
   table.erase(table.begin(), table.lower_bound(first_id.value_or(kNoNode)));

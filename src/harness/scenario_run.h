@@ -33,6 +33,8 @@ class ScenarioRun {
   const Scenario& get_scenario() const { return scenario_; }
   const Field& get_field() const { return field_; }
   const PastRevocations& get_past_revocations() const { return past_; }
+  /// As it was before the first step.
+  const Authority& get_authority() const { return authority_; }
   const std::vector<Move>& get_moves() const { return moves_; }
   Workload& get_workload() { return workload_; }
   History& get_history() { return history_; }

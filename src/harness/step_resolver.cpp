@@ -161,7 +161,7 @@ Result<> StepResolver::attach_order(Step& step) {
 Result<> StepResolver::sign_duty_order(Step& step) {
   const std::vector<NodeId> id_list = field_.get_ids(step.nodes);
   const NodeIdSet ids(id_list.begin(), id_list.end());
-  DutyRecord duty = authority_.get_ledger().get_duty();
+  DutyRecord duty = authority_.get_ledger().get_duty().get_newest();
   duty.add_ids(ids);
   if (step.pump_id != kNoNode || !std::ranges::all_of(ids, [&](NodeId id) {
         return duty.can_revoke_id(id) && !authority_.get_ledger().get_revoked_ids().contains(id);
@@ -191,7 +191,7 @@ Result<> StepResolver::sign_assignments(Step& step) {
   const OrderLedger& ledger = authority_.get_ledger();
   step.table_increment = to_underlying(ledger.get_epoch()) - ledger.get_rotation_count() -
                          static_cast<std::uint32_t>(ledger.get_revoked_ids().size()) -
-                         ledger.get_duty().state.get_epoch_increment();
+                         ledger.get_duty().compute_summary().epoch_increment;
   for (const FieldNode& node : field_.get_nodes()) {
     const NodeId pump_id = node.is_pump() ? node.id : resolve_pump(table, node.id, node.pump_id);
     step.pumps.push_back(field_.find_index(pump_id).value());

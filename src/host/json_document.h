@@ -22,9 +22,8 @@ inline nlohmann::ordered_json create_document(DocumentFormat format) {
 /// Checks the format and version of parse(text), and returns convert(document). An exception from
 /// either function becomes an error that names `path`.
 template <typename T>
-[[nodiscard]] Result<T> load_document(const std::filesystem::path& path, DocumentFormat format,
-                                      auto parse, auto convert) {
-  FIELDMESH_TRY_ASSIGN(std::string text, read_file(path));
+[[nodiscard]] Result<T> parse_document(std::string text, const std::filesystem::path& path,
+                                       DocumentFormat format, auto parse, auto convert) {
   try {
     auto document = parse(text);
     if (document.value("format", std::string()) != format.name) {
@@ -40,6 +39,13 @@ template <typename T>
     return make_input_error("{} is not a valid {} file: {}", path.native(), format.name,
                             exception.what());
   }
+}
+
+template <typename T>
+[[nodiscard]] Result<T> load_document(const std::filesystem::path& path, DocumentFormat format,
+                                      auto parse, auto convert) {
+  FIELDMESH_TRY_ASSIGN(std::string text, read_file(path));
+  return parse_document<T>(std::move(text), path, format, parse, convert);
 }
 
 template <typename T>

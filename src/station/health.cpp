@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/farm_status.h"
+#include "client/lockout.h"
 #include "host/time_text.h"
 #include "pump_store/system_wall_clock.h"
 #include "station/backup_schedule.h"
@@ -87,6 +88,13 @@ Message check_pump_revocation(const Health& health) {
 Message check_orders(const Health& health) {
   if (!health.node || !health.node->is_missing_orders) return std::nullopt;
   return std::string(client::kMissingOrdersNotice);
+}
+
+Message check_duty_keys(const client::Status& node, const SiteIndex& sites) {
+  if (!node.duty_key) return std::nullopt;
+  const std::vector<NodeId>& ids = node.duty_key->unproven_ids;
+  return client::describe_unproven_revocations(node.duty_key->closed_serial,
+                                               ids.empty() ? "" : format_device_list(ids, sites));
 }
 
 Message check_quarantine(const Health& health) {
@@ -204,6 +212,7 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
       {"storage_failure", "critical", health.storage_error, has_node},
       {"pump_revoked", "critical", check_pump_revocation(health), has_table},
       {"orders_missing", "critical", check_orders(health), has_node},
+      {"revocations_unproven", "critical", check_duty_keys(node, sites), has_node},
       {"restore_unconfirmed", "critical", check_quarantine(health), has_node},
       {"no_neighbors", "critical", check_neighbors(health), has_node},
       {"pump_unreachable", "critical", check_other_pumps(health),

@@ -35,6 +35,25 @@ TEST_P(DutyKeyTest, OrdersSpreadAsFastAsThoseOfTheRoot) {
   EXPECT_LT(measure_rotations(true), 1.25 * measure_rotations(false));
 }
 
+TEST_P(DutyKeyTest, OrderThatCrossesTheCancellationSpreadsAfterTheHeal) {
+  const NodeIds branch{NodeId{39}, NodeId{40}, NodeId{79}, NodeId{80}};
+  FaultScenario scenario = make_delegated_strip(GetParam());
+  scenario.duration = 100s;
+  scenario.add_event(1s, Action::kPartition, branch);
+  scenario.add_revocation(5s, {kStolenController}, {branch.back()});
+  scenario.events.back().uses_duty_key = true;
+  scenario.add_event(40s, Action::kHeal);
+  FaultMesh mesh(scenario);
+
+  mesh.simulation.run_until(10s);
+  const SignedOrder cancellation = Authority(mesh.run->get_authority()).sign_delegation({}).value();
+  mesh.simulation.get_node(kPump).submit_order(cancellation);
+  mesh.simulation.run_until(39s);
+  ASSERT_EQ(mesh.get_epoch(NodeId{38}), 2U);
+  mesh.simulation.run_until(70s);
+  mesh.expect_common_key(3, {kStolenController});
+}
+
 TEST_P(DutyKeyTest, ThievesAtBothEndsNeitherSplitTheMeshNorUndoARevocation) {
   const NodeIds thieves{NodeId{3}, NodeId{78}};
   FaultScenario scenario = make_delegated_strip(GetParam());
@@ -55,7 +74,7 @@ TEST_P(DutyKeyTest, ThievesAtBothEndsNeitherSplitTheMeshNorUndoARevocation) {
   for (const NodeId id : {NodeId{40}, NodeId{60}})
     EXPECT_EQ(mesh.get_status(id).key_commitment, mesh.get_status(kPump).key_commitment);
   mesh.expect_no_violation();
-  mesh.expect_common_key(DutyState::kEpochsPerSerial + 2,
+  mesh.expect_common_key(DutyState::kClosingIncrement + 3,
                          {thieves[0], kStolenController, thieves[1]});
 }
 

@@ -20,6 +20,7 @@ std::vector<NodeId> list_revoked_ids(const RevocationLog& log) {
 }
 
 /// `input` is a sequence of heads without their signatures, each after its size in one byte.
+/// Size 0 stands for the root's cancellation.
 void run_duty_input(ByteView input) {
   static const SigningKey signer(DutySecret{});
   static Authority authority({}, {});
@@ -28,6 +29,7 @@ void run_duty_input(ByteView input) {
           .sign_delegation({kDutyIdLimit, kDelegatedLastId, signer.get_public_key()},
                            {kProtectedPumpId})
           .value();
+  static const SignedOrder cancellation = authority.sign_delegation({}).value();
   HostCrypto crypto;
   MemoryFlash flash;
   struct : Observer {
@@ -37,6 +39,7 @@ void run_duty_input(ByteView input) {
 
   for (Reader reader(input); reader.get_remaining_size() != 0;) {
     const std::size_t size = reader.read_u8();
+    if (size == 0) std::ignore = log.add_order(cancellation.bytes);
     const ByteView unsigned_head = reader.read_view(std::min(size, reader.get_remaining_size()));
     const ByteView label = to_bytes("fieldmesh order:");
     ByteVector message(label.begin(), label.end());
@@ -56,15 +59,15 @@ void run_duty_input(ByteView input) {
   check_property(state.revoked_count == 0 && state.rotation_count == 0 &&
                      state.assignments.get_epoch_increment() == 0 &&
                      !log.get_final_key_index().has_final_key() &&
-                     to_underlying(state.epoch) <= DutyState::kEpochsPerSerial &&
-                     log.get_order_count() <= kDutyIdLimit + 2 && !log.has_lost_orders(),
+                     to_underlying(state.epoch) <= 2 + DutyState::kClosingIncrement &&
+                     log.get_order_count() <= kDutyIdLimit + 3 && !log.has_lost_orders(),
                  "the duty key has changed more than its ids");
   const RevocationLog restarted(flash, crypto, authority.get_root_key(), observer);
   check_property(restarted.get_state().digest == state.digest && list_revoked_ids(restarted) == ids,
                  "a restart changes the state");
 }
 
-/// Sequences that stay within the limit, exceed it, and name the pump.
+/// Sequences that stay within the limit, exceed it, and name the pump, also after the cancellation.
 Seeds generate_duty_seeds() {
   const DutyKey key({}, {});
   Seeds seeds;
@@ -76,6 +79,9 @@ Seeds generate_duty_seeds() {
     sequence.push_back(static_cast<std::uint8_t>(unsigned_head.size()));
     std::ranges::copy(unsigned_head, std::back_inserter(sequence));
     seeds.add_bytes(sequence);
+    ByteVector late_sequence{0};
+    std::ranges::copy(sequence, std::back_inserter(late_sequence));
+    seeds.add_bytes(late_sequence);
   }
   return seeds;
 }

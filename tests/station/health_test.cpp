@@ -37,6 +37,16 @@ TEST_F(HealthTest, ContestedKeyRaisesAnAlarm) {
   EXPECT_EQ(get_alarm_message("key_contested"), "");
 }
 
+TEST_F(HealthTest, ClosedDutyKeyAndUnprovenIdsRaiseAnAlarm) {
+  const auto get_message = [this](const client::DutyKeyStatus& key) {
+    health.node = Json(client::Status{.duty_key = key}).get<client::Status>();
+    return get_alarm_message("revocations_unproven");
+  };
+  EXPECT_EQ(get_message({.serial = 3, .used_count = 1}), "");
+  EXPECT_THAT(get_message({.serial = 3, .closed_serial = 2}), HasSubstr("--void 2"));
+  EXPECT_THAT(get_message({.serial = 3, .unproven_ids = {NodeId{9}}}), HasSubstr("revoked 9,"));
+}
+
 TEST_F(HealthTest, RouteSuspectsAreNamedWithTheirReporters) {
   EXPECT_EQ(get_alarm_message("route_suspect"), "");
   health.node = Json(client::Status{.route_suspects = {{NodeId{9}, {NodeId{4}, NodeId{5}}},

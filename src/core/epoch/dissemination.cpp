@@ -174,7 +174,9 @@ void Dissemination::merge_late_answer(const Neighbor& sender, const OrderChunkMe
 }
 
 void Dissemination::relay_new_chunks(const OrderId& order_id, ByteView head_bytes) {
-  if (const auto head = parse_order_head(head_bytes); head && head->token) {
+  // The token of a late duty order is not in the newest key's chain.
+  if (const auto head = parse_order_head(head_bytes);
+      head && head->token && !key_manager_.get_revocations().get_duty_log().is_late_order(*head)) {
     tokens_.add_signed_token(*head->token);
     wave.start_wave(*head->token, WakeWave::Role::kSource);
   }

@@ -12,22 +12,72 @@ void DutyLog::visit_orders(OrderKind kind, Visitor visit) const {
   }
 }
 
-void DutyLog::add_stored_ids(DutyState& state) const {
-  visit_orders(OrderKind::kDuty, [&state](const StoredOrder& order, std::size_t) {
-    state.add_order(order.get_header(), order.read_duty_words());
+void DutyLog::add_stored_orders(OrderKind kind, std::uint16_t serial, DutyState& key) const {
+  visit_orders(kind, [&](const StoredOrder& order, std::size_t) {
+    if (order.get_header().duty_serial == serial)
+      key.add_order(order.get_header(), order.read_duty_words());
   });
 }
 
-DutyState DutyLog::preview_state(const OrderHeader& header, ByteView words) const {
-  DutyState next = state_;
-  next.add_order(header, words);
+DutyState DutyLog::read_key(std::uint16_t serial) const {
+  if (serial == state_.get_serial()) return state_;
+  DutyState key;
+  if (serial <= void_serial_ || serial > state_.get_serial()) return key;
+  add_stored_orders(OrderKind::kDelegation, serial, key);
+  add_stored_orders(OrderKind::kDuty, serial, key);
+  return key;
+}
+
+bool DutyLog::is_missing_delegation(const OrderHeader& header) const {
+  return header.kind == OrderKind::kDelegation && header.duty_serial > void_serial_ &&
+         read_key(header.duty_serial).get_serial() == 0;
+}
+
+DutyState DutyLog::preview_key(const OrderHeader& header, ByteView words) const {
+  DutyState key = read_key(header.duty_serial);
+  if (header.duty_serial <= void_serial_) return key;
+  key.add_order(header, words);
   // The store has orders of that serial if an earlier copy of the delegation was corrupt.
-  if (next.get_serial() != state_.get_serial()) add_stored_ids(next);
-  return next;
+  if (header.kind == OrderKind::kDelegation)
+    add_stored_orders(OrderKind::kDuty, header.duty_serial, key);
+  return key;
+}
+
+DutySummary DutyLog::summarize_retired_keys(Crypto& crypto, const OrderHeader& header,
+                                            ByteView words) const {
+  const std::uint16_t newest_serial =
+      std::max(state_.get_serial(),
+               header.kind == OrderKind::kDelegation ? header.duty_serial : void_serial_);
+  std::uint16_t serial = std::max(void_serial_, parse_void_serial(header, words));
+  DutySummary summary = start_duty_summary(serial, newest_serial);
+  while (++serial < newest_serial) {
+    (serial == header.duty_serial ? preview_key(header, words) : read_key(serial))
+        .add_to_summary(crypto, newest_serial, summary);
+  }
+  return summary;
+}
+
+DutySummary DutyLog::compute_summary(Crypto& crypto) const {
+  DutySummary summary = retired_summary_;
+  state_.add_to_summary(crypto, state_.get_serial(), summary);
+  return summary;
+}
+
+DutySummary DutyLog::preview_summary(Crypto& crypto, const OrderHeader& header,
+                                     ByteView words) const {
+  const bool is_delegation = header.kind == OrderKind::kDelegation;
+  DutySummary summary = is_delegation || is_late_order(header)
+                            ? summarize_retired_keys(crypto, header, words)
+                            : retired_summary_;
+  const bool is_newest = header.duty_serial == state_.get_serial() ||
+                         (is_delegation && header.duty_serial > state_.get_serial());
+  const DutyState newest = is_newest ? preview_key(header, words) : state_;
+  newest.add_to_summary(crypto, newest.get_serial(), summary);
+  return summary;
 }
 
 std::optional<OrderError> DutyLog::find_refusal(const OrderHead& head) const {
-  if (!state_.is_in_force(head.duty_serial)) return OrderError::kDutyKeyNotInForce;
+  if (!read_key(head.duty_serial).is_open()) return OrderError::kDutyKeyNotInForce;
   bool is_delegated = false;
   visit_orders(OrderKind::kDelegation, [&](const StoredOrder& order, std::size_t) {
     is_delegated |= order.get_header().duty_serial == head.duty_serial &&
@@ -37,30 +87,45 @@ std::optional<OrderError> DutyLog::find_refusal(const OrderHead& head) const {
 }
 
 bool DutyLog::proves_new_state(const OrderHead& head) const {
-  DutyState next = state_;
-  if (!next.add_order(head, head.duty_words)) return false;
+  if (head.duty_serial <= void_serial_) return false;
+  DutyState key = read_key(head.duty_serial);
+  if (!key.add_order(head, head.duty_words))
+    return parse_void_serial(head, head.duty_words) > void_serial_;
   // Evidence waits for the orders that its sender has applied, so that both refuse the same ids.
   return head.kind != OrderKind::kDuty ||
-         ((!head.is_evidence || next.is_closed()) && !find_refusal(head));
+         ((!head.is_evidence || key.is_closed()) && !find_refusal(head));
 }
 
-void DutyLog::load_orders() {
+void DutyLog::load_orders(Crypto& crypto) {
   state_ = {};
+  void_serial_ = 0;
   visit_orders(OrderKind::kDelegation, [this](const StoredOrder& order, std::size_t) {
-    state_.add_order(order.get_header(), order.read_duty_words());
+    const DutyWords words = order.read_duty_words();
+    state_.add_order(order.get_header(), words);
+    void_serial_ = std::max(void_serial_, parse_void_serial(order.get_header(), words));
   });
-  add_stored_ids(state_);
-  for (const NodeId id : state_.get_ids()) insert_id(id);
+  add_stored_orders(OrderKind::kDuty, state_.get_serial(), state_);
+  retired_summary_ = summarize_retired_keys(crypto, {}, {});
+  for (std::uint16_t serial = state_.get_serial(); serial > void_serial_; --serial) {
+    const DutyState key = read_key(serial);
+    for (const NodeId id : key.get_ids()) insert_id(id);
+  }
   visit_orders(OrderKind::kDuty, [this](const StoredOrder& order, std::size_t) {
     exclude_ids(order);
     loaded_serial_ = std::max(loaded_serial_, order.get_header().duty_serial);
   });
 }
 
-void DutyLog::apply_order(const StoredOrder& order, Observer& observer) {
-  if (order.get_header().kind == OrderKind::kRoot) return;
-  state_ = preview_state(order.get_header(), order.read_duty_words());
-  for (const NodeId id : state_.get_ids()) {
+void DutyLog::apply_order(Crypto& crypto, const StoredOrder& order, Observer& observer) {
+  const OrderHeader& header = order.get_header();
+  if (header.kind == OrderKind::kRoot) return;
+  const DutyWords words = order.read_duty_words();
+  if (header.kind == OrderKind::kDelegation || is_late_order(header))
+    retired_summary_ = summarize_retired_keys(crypto, header, words);
+  const DutyState key = preview_key(header, words);
+  if (key.get_serial() >= state_.get_serial()) state_ = key;
+  void_serial_ = std::max(void_serial_, parse_void_serial(header, words));
+  for (const NodeId id : key.get_ids()) {
     if (insert_id(id)) observer.on_revocation(id);
   }
 }
@@ -82,7 +147,7 @@ void DutyLog::drop_obsolete_orders() {
     id = store_.contains_id(*id) ? ids_.erase(id) : id + 1;
   visit_orders(OrderKind::kDuty, [this](const StoredOrder& order, std::size_t order_index) {
     // A corrupt order may only seem obsolete.
-    if (order.get_header().duty_serial >= state_.get_serial() || !order.is_intact()) return;
+    if (order.get_header().duty_serial > void_serial_ || !order.is_intact()) return;
     const DutyWords ids = order.get_header().is_evidence ? DutyWords{} : order.read_duty_words();
     for (Reader reader(ids); reader.get_remaining_size() != 0;) {
       if (!store_.contains_id(reader.read_node_id())) return;

@@ -1,7 +1,7 @@
-// What the delegations and the duty orders of an OrderStore mean: their DutyState, and the ids that
-// the node refuses because of them.
+// What the delegations and the duty orders of an OrderStore mean: a DutyState for each key that is
+// not void, and the ids that the node refuses because of them.
 //
-// Those are the ids of the state, and all that were in it before its key was closed or replaced.
+// Those are the ids of these states, and all that were in one before its key was closed or void.
 // The state's digest does not cover the latter, so other nodes of that state may lack them.
 #pragma once
 
@@ -15,25 +15,36 @@ class DutyLog {
  public:
   explicit DutyLog(OrderStore& store) : store_(store) {}
 
+  /// The key of the newest delegation.
   const DutyState& get_state() const { return state_; }
+  /// The keys up to this serial are void. Those between it and the newest are retired.
+  std::uint16_t get_void_serial() const { return void_serial_; }
+  /// The result has serial 0 if the key is void, or if the store lacks its delegation.
+  DutyState read_key(std::uint16_t serial) const;
+  DutySummary compute_summary(Crypto& crypto) const;
   /// The ids that only duty keys have revoked, ascending.
   std::span<const NodeId> get_ids() const { return ids_; }
   bool contains_id(NodeId id) const {
     return !ids_.empty() && std::ranges::binary_search(ids_, id);
   }
-  /// True if `id` is in get_ids(), but not in the state.
-  bool is_local_id(NodeId id) const {
-    return contains_id(id) && !std::ranges::binary_search(state_.get_ids(), id);
-  }
 
   /// True if a stored duty order proves that its delegation is corrupt.
   bool has_lost_delegation() const { return loaded_serial_ > state_.get_serial(); }
 
-  /// Returns the state that an order would produce. `words` are its OrderHead::duty_words.
-  DutyState preview_state(const OrderHeader& header, ByteView words) const;
-  /// Returns why the key in force may not sign the duty order `head`, whatever its limit.
+  /// True for a duty order of an earlier key than the newest. Only a neighbour may supply it.
+  bool is_late_order(const OrderHeader& header) const {
+    return header.kind == OrderKind::kDuty && header.duty_serial < state_.get_serial();
+  }
+  /// True for a delegation that the store lacks and that is not void. That of a retired key does
+  /// not change the state, but verifies the late orders that do.
+  bool is_missing_delegation(const OrderHeader& header) const;
+  /// Returns what the key of an order's serial would become. `words` are its OrderHead::duty_words.
+  DutyState preview_key(const OrderHeader& header, ByteView words) const;
+  /// Returns what compute_summary() would become.
+  DutySummary preview_summary(Crypto& crypto, const OrderHeader& header, ByteView words) const;
+  /// Returns why its key may not sign the duty order `head`, whatever its limit.
   std::optional<OrderError> find_refusal(const OrderHead& head) const;
-  /// True if `head`, if genuine, is acceptable and changes the state.
+  /// True if `head`, if genuine, is acceptable and changes the state, or is a missing delegation.
   bool proves_new_state(const OrderHead& head) const;
   bool has_capacity_for(const OrderHeader& header) const {
     return header.kind != OrderKind::kDuty || header.is_evidence ||
@@ -41,9 +52,9 @@ class DutyLog {
   }
 
   /// Recomputes the state after the store has loaded its orders. It keeps every id.
-  void load_orders();
-  /// Adds a verified order, and reports its new ids to `observer`.
-  void apply_order(const StoredOrder& order, Observer& observer);
+  void load_orders(Crypto& crypto);
+  /// Adds a verified order that the store has not indexed yet. `observer` gets its new ids.
+  void apply_order(Crypto& crypto, const StoredOrder& order, Observer& observer);
   /// Adds only the ids of a verified order that could not be stored.
   void exclude_ids(const StoredOrder& order);
   /// Forgets the ids that the root has revoked too, and the orders that then have no effect.
@@ -52,12 +63,18 @@ class DutyLog {
  private:
   template <typename Visitor>
   void visit_orders(OrderKind kind, Visitor visit) const;
-  void add_stored_ids(DutyState& state) const;
+  void add_stored_orders(OrderKind kind, std::uint16_t serial, DutyState& key) const;
+  /// Summarizes all but the newest key, as they would be after an order.
+  DutySummary summarize_retired_keys(Crypto& crypto, const OrderHeader& header,
+                                     ByteView words) const;
   /// Returns true if `id` is new.
   bool insert_id(NodeId id);
 
   OrderStore& store_;
   DutyState state_;
+  /// Cached, so that an order of the newest key reads no other order.
+  DutySummary retired_summary_;
+  std::uint16_t void_serial_ = 0;
   std::uint16_t loaded_serial_ = 0;  // The highest of the duty orders that were loaded.
   StaticVector<NodeId, kMaxHeldDutyIdCount> ids_;
 };

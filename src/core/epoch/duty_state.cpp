@@ -22,7 +22,7 @@ bool DutyState::add_delegation(std::uint16_t serial, const Delegation& delegatio
 }
 
 bool DutyState::add_ids(std::uint16_t serial, ByteView ids) {
-  if (!is_in_force(serial)) return false;
+  if (serial != serial_ || !is_open()) return false;
   const std::size_t previous_count = ids_.size();
   for (Reader reader(ids); reader.get_remaining_size() != 0;) {
     const NodeId id = reader.read_node_id();
@@ -47,20 +47,24 @@ void DutyState::close_key() {
   ids_.clear();
 }
 
-std::uint32_t DutyState::get_epoch_increment() const {
-  if (serial_ == 0 || is_closed_) return serial_ * kEpochsPerSerial;
-  return (serial_ - 1U) * kEpochsPerSerial + 1 + static_cast<std::uint32_t>(ids_.size());
-}
-
-DutySummary DutyState::compute_summary(Crypto& crypto) const {
-  if (serial_ == 0) return {};
-  ByteBuffer<sizeof(RootPublicKey) + kMaxDutyIdCount * kRevokedIdBytes> bytes;
+void DutyState::add_to_summary(Crypto& crypto, std::uint16_t newest_serial,
+                               DutySummary& summary) const {
+  const auto increment = is_closed_ ? kClosingIncrement : static_cast<std::uint32_t>(ids_.size());
+  if (serial_ == 0 || (increment == 0 && serial_ != newest_serial)) return;
+  ByteBuffer<sizeof(serial_) + sizeof(RootPublicKey) + kMaxDutyIdCount * kRevokedIdBytes> bytes;
   Writer writer(bytes);
+  writer.write_u16(serial_);
   if (!is_closed_) writer.write_bytes(delegation_.public_key);
   for (const NodeId id : ids_) writer.write_node_id(id);
-  const std::uint32_t increment = get_epoch_increment();
-  return {increment, take_prefix<StateDigest>(crypto.compute_hash(
-                         {to_bytes(kDutyStateLabel), encode_integer<3>(increment), bytes}))};
+  summary.epoch_increment += increment;
+  summary.digest = take_prefix<StateDigest>(
+      crypto.compute_hash({to_bytes(kDutyStateLabel), summary.digest, bytes}));
+}
+
+DutySummary start_duty_summary(std::uint16_t void_serial, std::uint16_t newest_serial) {
+  DutySummary summary{void_serial * DutyState::kEpochsPerSerial + newest_serial - void_serial};
+  std::ranges::copy(encode_integer<2>(void_serial), summary.digest.begin());
+  return summary;
 }
 
 bool are_ids_delegated(const StoredOrder& delegation, ByteView ids) {

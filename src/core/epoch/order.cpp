@@ -165,7 +165,7 @@ std::string_view describe_order_error(OrderError error) {
     case OrderError::kStorageFailure:
       return "the order could not be written to storage";
     case OrderError::kDutyKeyNotInForce:
-      return "the order's duty key is cancelled, closed, or not delegated at this node";
+      return "the order's duty key is cancelled, replaced, closed, or not delegated at this node";
     case OrderError::kIdNotDelegated:
       return "a duty key cannot revoke a pump, or an id that was issued after the key";
     case OrderError::kDutyLimitExceeded:
@@ -176,14 +176,24 @@ std::string_view describe_order_error(OrderError error) {
 
 Delegation parse_delegation(ByteView words) {
   Reader reader(words);
-  return {reader.read_u24(), reader.read_node_id(), reader.read_array<RootPublicKey>(),
+  reader.read_u16();  // The void serial.
+  return {reader.read_u8(), reader.read_node_id(), reader.read_array<RootPublicKey>(),
           reader.read_array<OrderToken::Value>()};
 }
 
-DutyWords encode_delegation(const Delegation& delegation) {
+std::uint16_t parse_void_serial(const OrderHeader& header, ByteView words) {
+  if (header.kind != OrderKind::kDelegation) return 0;
+  // The authority signs no value outside this range, which bounds the keys that a node reads.
+  return static_cast<std::uint16_t>(std::clamp<int>(Reader(words).read_u16(),
+                                                    header.duty_serial - int{kMaxDutySerialCount},
+                                                    header.duty_serial - 1));
+}
+
+DutyWords encode_delegation(const Delegation& delegation, std::uint16_t void_serial) {
   DutyWords words;
   Writer(words)
-      .write_u24(delegation.id_limit)
+      .write_u16(void_serial)
+      .write_u8(static_cast<std::uint8_t>(delegation.id_limit))
       .write_node_id(delegation.last_id)
       .write_bytes(delegation.public_key)
       .write_bytes(delegation.token_anchor);

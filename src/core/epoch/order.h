@@ -64,7 +64,8 @@ enum class OrderKind : std::uint8_t {
   kDuty,        // That key revokes ids.
 };
 
-/// The first words of a delegation. The ascending ids of all pumps follow them.
+/// The first words of a delegation, after its void serial. The ascending ids of all pumps follow
+/// them.
 struct Delegation {
   static constexpr std::size_t kWordCount = 16;
 
@@ -83,7 +84,7 @@ struct Delegation {
 using DutyWords = ByteBuffer<kMaxDutyIdCount * kRevokedIdBytes>;
 
 Delegation parse_delegation(ByteView words);
-DutyWords encode_delegation(const Delegation& delegation);
+DutyWords encode_delegation(const Delegation& delegation, std::uint16_t void_serial = 0);
 
 /// The sizes and offsets within an encoded order, all of which follow from its header.
 class OrderLayout {
@@ -239,6 +240,10 @@ struct OrderHeader {
 
 /// Parses the header at the start of `bytes` and ignores what follows it.
 [[nodiscard]] tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes);
+
+/// Returns the serial up to which an order declares every duty key void. It is 0 unless the order
+/// is a delegation. `words` are its OrderHead::duty_words.
+std::uint16_t parse_void_serial(const OrderHeader& header, ByteView words);
 
 /// A parsed, unverified head. It refers to the bytes that it was parsed from.
 struct OrderHead : OrderHeader {

@@ -32,6 +32,8 @@ std::optional<OrderHead> OrderReceiver::admit_head(const OrderChunkMessage& mess
     environment_.count_drop(DropReason::kMalformed);
     return std::nullopt;
   }
+  // The thief of a cancelled duty key can broadcast, but has no session.
+  if (source == nullptr && revocations_.get_duty_log().is_late_order(*head)) return std::nullopt;
   const bool is_useful = head->chunk_count == 1 ? revocations_.proves_new_state(*head)
                                                 : may_start_partial_order(*head, source != nullptr);
   if (!is_useful) return std::nullopt;

@@ -201,17 +201,17 @@ RevocationState RevocationLog::count_state(const StoredOrder& order) const {
 DutySummary RevocationLog::preview_duty_summary(const OrderHeader& header,
                                                 ByteView duty_words) const {
   if (header.kind == OrderKind::kRoot) return state_.duty;
-  return duty_log_.preview_state(header, duty_words).compute_summary(crypto_);
+  return duty_log_.preview_summary(crypto_, header, duty_words);
 }
 
-const RootPublicKey& RevocationLog::get_signer_key(const OrderHeader& header) const {
-  return header.kind == OrderKind::kDuty ? duty_log_.get_state().get_delegation().public_key
-                                         : root_key_;
+/// Not inlined, so that the key's state is not on the stack during the signature check.
+[[gnu::noinline]] RootPublicKey RevocationLog::read_signer_key(const OrderHeader& header) const {
+  if (header.kind != OrderKind::kDuty) return root_key_;
+  return duty_log_.read_key(header.duty_serial).get_delegation().public_key;
 }
 
 bool RevocationLog::would_close_duty_key(const OrderHead& head) const {
-  return head.kind == OrderKind::kDuty &&
-         duty_log_.preview_state(head, head.duty_words).is_closed();
+  return head.kind == OrderKind::kDuty && duty_log_.preview_key(head, head.duty_words).is_closed();
 }
 
 Epoch RevocationLog::preview_epoch(const OrderHead& head) const {
@@ -235,9 +235,10 @@ RevocationLog::Result RevocationLog::add_order(ByteView order) {
   auto head = parse_order(order);
   if (!head) return tl::unexpected(head.error());
   if (head->kind == OrderKind::kDuty) {
+    if (duty_log_.is_late_order(*head)) return tl::unexpected(OrderError::kDutyKeyNotInForce);
     if (const auto refusal = duty_log_.find_refusal(*head)) return tl::unexpected(*refusal);
   }
-  head = verify_order(crypto_, get_signer_key(*head), order);
+  head = verify_order(crypto_, read_signer_key(*head), order);
   if (!head) return tl::unexpected(head.error());
   // The signer has probably named a device that was replaced since, and must learn of that.
   if (head->kind == OrderKind::kDuty && !has_new_id(head->duty_words))
@@ -248,9 +249,11 @@ RevocationLog::Result RevocationLog::add_order(ByteView order) {
 }
 
 RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
+  // A retired key's state is read from flash.
+  if (duty_log_.is_late_order(head)) drop_corrupt_orders();
   if (is_known_redundant(head)) return OrderOutcome::kRedundant;
   if (is_known_oversized(head)) return tl::unexpected(OrderError::kLimitExceeded);
-  if (!verify_order_head(crypto_, get_signer_key(head), head)) {
+  if (!verify_order_head(crypto_, read_signer_key(head), head)) {
     return tl::unexpected(OrderError::kBadSignature);
   }
   if (would_close_duty_key(head)) return add_evidence(head);
@@ -355,8 +358,8 @@ void RevocationLog::refresh_state() {
   summary_.id_counts = {};
   tracker_.clear_stored_ids();
   hasher_.invalidate_all();
-  duty_log_.load_orders();
-  RevocationState state{.duty = duty_log_.get_state().compute_summary(crypto_)};
+  duty_log_.load_orders(crypto_);
+  RevocationState state{.duty = duty_log_.compute_summary(crypto_)};
   visit_stored_ids(store_, [&](NodeId id) {
     summarize_id(id);
     ++state.revoked_count;
@@ -468,6 +471,7 @@ bool RevocationLog::is_worth_storing(const OrderId& id, const StoredOrder& order
                            state_search_->may_belong_to_state(order, *awaited_state_) &&
                            !find_order(id);
   return (is_evidence || final_key_index_.would_gain_key(order.get_header()) ||
+          duty_log_.is_missing_delegation(order.get_header()) ||
           store_.count_covered_orders(order) > 1) &&
          store_.has_capacity_for(order);
 }
@@ -557,7 +561,7 @@ OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const Revocati
     hasher_.invalidate_id(id);
     if (!duty_log_.contains_id(id)) observer_.on_revocation(id);
   });
-  duty_log_.apply_order(order, observer_);
+  duty_log_.apply_order(crypto_, order, observer_);
   const bool has_stored_ids = next.revoked_count - state_.revoked_count != order.get_id_count();
   // The orders that `order` covers show which of its ids are old, so the search precedes their
   // drop.

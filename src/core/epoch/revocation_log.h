@@ -131,7 +131,7 @@ class RevocationLog {
   bool proves_new_state(const OrderHead& head) const;
 
   /// Verifies and stores a whole encoded order. The signature is checked before redundancy. It
-  /// refuses a duty order past its key's limit, which add_head() stores as evidence.
+  /// refuses a late duty order, and one past its key's limit, which add_head() stores as evidence.
   [[nodiscard]] Result add_order(ByteView order);
   /// Starts an order; if it verifies, it replaces one that is partly received. A stored order,
   /// or a single-chunk order that adds nothing, is kRedundant without a signature check.
@@ -178,7 +178,7 @@ class RevocationLog {
   /// Returns the state that `order` would produce, without its digest.
   RevocationState count_state(const StoredOrder& order) const;
   DutySummary preview_duty_summary(const OrderHeader& header, ByteView duty_words) const;
-  const RootPublicKey& get_signer_key(const OrderHeader& header) const;
+  RootPublicKey read_signer_key(const OrderHeader& header) const;
   bool would_close_duty_key(const OrderHead& head) const;
   Result add_evidence(const OrderHead& head);
   std::optional<NodeId> find_next_stored_id(NodeId after) const;

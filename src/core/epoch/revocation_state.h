@@ -4,7 +4,7 @@
 
 namespace fieldmesh {
 
-/// Describes a DutyState. It is all zero before the first delegation.
+/// Describes the duty keys. It is all zero before the first delegation.
 struct DutySummary {
   std::uint32_t epoch_increment = 0;
   StateDigest digest{};

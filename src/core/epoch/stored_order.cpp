@@ -216,8 +216,7 @@ DutyWords StoredOrder::read_duty_words() const {
 bool StoredOrder::covers_duty_words(const StoredOrder& other) const {
   if (header_.kind != other.header_.kind) return false;
   if (header_.duty_serial != other.header_.duty_serial)
-    return header_.kind == OrderKind::kDelegation &&
-           header_.duty_serial > other.header_.duty_serial;
+    return parse_void_serial(header_, read_duty_words()) >= other.header_.duty_serial;
   return header_.is_evidence == other.header_.is_evidence &&
          std::ranges::equal(read_duty_words(), other.read_duty_words());
 }

@@ -167,6 +167,21 @@ void open_stolen_seals(Knowledge& knowledge) {
   }
 }
 
+/// A node whose key store is corrupt reports the provisioned key at its boot, and retires it at
+/// once. Returns those reports, which are no adoptions.
+std::set<const HistoryEvent*> find_unused_initial_keys(const History& history) {
+  std::set<const HistoryEvent*> reports;
+  std::map<NodeIndex, const HistoryEvent*> last_events;
+  for (const HistoryEvent& event : history.get_events()) {
+    if (event.type == EventType::kFault) continue;
+    const HistoryEvent* last = std::exchange(last_events[event.node], &event);
+    if (last != nullptr && last->type == EventType::kEpoch && last->value == 0 &&
+        event.type == EventType::kRetire && event.value == 0)
+      reports.insert(last);
+  }
+  return reports;
+}
+
 /// A key is bound to one state: the one that its first honest adopter had at that moment. Returns
 /// the number of adopted keys that the adversary holds.
 std::size_t check_adopted_keys(const StolenSecrets& secrets, ScenarioRun& run, ViolationList& log) {
@@ -176,6 +191,7 @@ std::size_t check_adopted_keys(const StolenSecrets& secrets, ScenarioRun& run, V
   }
   History& history = run.get_history();
   history.sort_events();
+  const std::set<const HistoryEvent*> unused_keys = find_unused_initial_keys(history);
   std::vector<std::vector<const HistoryEvent*>> revocations(run.get_field().get_node_count());
   std::vector<bool> is_stolen(revocations.size());
   for (const HistoryEvent& event : history.get_events()) {
@@ -188,7 +204,8 @@ std::size_t check_adopted_keys(const StolenSecrets& secrets, ScenarioRun& run, V
         if (step.action == Action::kRestart) revocations[node].clear();
       }
     }
-    if (event.type != EventType::kEpoch || is_stolen[event.node]) continue;
+    if (event.type != EventType::kEpoch || is_stolen[event.node] || unused_keys.contains(&event))
+      continue;
     const auto entry = unadopted_keys.extract(event.detail);
     if (!entry) continue;
     for (const HistoryEvent* revocation : revocations[event.node]) {

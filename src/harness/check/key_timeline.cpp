@@ -38,7 +38,7 @@ ObservedState split_epoch_surplus(const ScenarioRun& run, std::uint32_t surplus,
   std::uint32_t closing_increment = 0;
   for (auto step = all_steps.begin(); step != end; ++step) {
     if (steals_duty_key(run.get_scenario(), *step))
-      closing_increment = DutyState::kEpochsPerSerial - 1;
+      closing_increment = DutyState::kClosingIncrement;
     raise_counts(signed_counts, {{}, step->order.rotation_count, step->table_increment});
   }
   ObservedState state;

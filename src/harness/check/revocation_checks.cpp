@@ -104,7 +104,7 @@ void check_orders_authentic(const Evidence& evidence, ViolationList& violations)
     if (!evidence.truth.is_honest(event.node, event.time)) continue;
     const std::size_t signed_epoch =
         signed_ids.size() + rotation_count + table_increment +
-        (is_duty_key_stolen ? DutyState::kEpochsPerSerial - 1 : duty_ids.size());
+        (is_duty_key_stolen ? DutyState::kClosingIncrement : duty_ids.size());
     if (event.type == EventType::kEpoch && event.value > signed_epoch) {
       violations.add_violation("orders_authentic", event.time, evidence.field.get_id(event.node),
                                "adopted epoch {}, but the signed orders reach only epoch {}",

@@ -17,6 +17,7 @@ client::Json list_pump_revocations(const PumpNode& pump) {
   return {{"epoch", log.get_state().epoch},
           {"revoked", ids},
           {"unproven", daemon::list_unproven_ids(log)},
+          {"closed_duty_serial", daemon::find_closed_serial(log)},
           {"assignments", encode_assignments(order ? read_assignments(*order) : AssignmentMap{})}};
 }
 

@@ -3,12 +3,10 @@
 import json
 import os
 import shutil
-import subprocess
 import tempfile
 from pathlib import Path
 
 import pytest
-from support.known_issues import KnownIssueError, mark_known_issue
 from support.local_mesh import wait_until
 
 ROSTER = """id,role,site,x_m,y_m,pump_id
@@ -109,8 +107,9 @@ def test_duty_key_locks_out_a_thief_and_its_revocation_outlasts_it(farm):
     assert "exceeds the limit" in farm.submit_order(past_limit, expected_status=2).stderr
 
     (farm.directory / "safe").rename(authority)
-    uninformed = farm.sign_order("authority cancel-duty-key")
+    uninformed = farm.sign_order("authority cancel-duty-key --void 1")
     assert "ids 12, which the root" in farm.submit_order(uninformed, expected_status=2).stderr
+    assert "cancelled" not in farm.run_command("authority status").stdout
     farm.save_order_list(11)
     farm.submit_order(farm.sign_order("authority cancel-duty-key --orders orders.json"))
     wait_until(lambda: farm.get_status(1)["duty_key"]["id_limit"] == 0)
@@ -153,26 +152,37 @@ def test_two_sets_of_one_key_merge_and_the_answer_waits_for_the_root(farm):
     answer = farm.query_lockout("12", expected_status=1)
     assert answer.startswith("Unknown") and "device 12 (Ford)" in answer
 
+    # The pump lacks ids 2 and 3, so neither its list nor a plain cancellation settles the key.
     farm.save_order_list(11)
     farm.submit_order(farm.sign_order("authority cancel-duty-key --orders orders.json"))
-    farm.wait_for_lockout(12)
+    farm.wait_for_common_key(1, 11, 13, 14, 15)
+    answer = farm.query_lockout("", expected_status=1)
+    assert answer.startswith("Unknown") and "--void 1" in answer
+    assert json.loads(farm.run_command("inspect copy.key --json").stdout)["revoked_ids"] == [2, 3]
+
+    farm.save_order_list(14)
+    farm.submit_order(farm.sign_order("authority cancel-duty-key --orders orders.json --void 1"))
+    farm.wait_for_lockout("12 2 3")
 
 
-@mark_known_issue("no node reports the ids that it has from a replaced duty key")
-def test_lockout_shows_a_duty_order_that_has_crossed_a_delegation(farm, bin_directory):
+@pytest.mark.parametrize("command", ["delegate next.key --limit 2", "cancel-duty-key"])
+def test_duty_order_that_has_crossed_a_delegation_locks_out_the_thief(farm, command):
     farm.run_command("cluster cut 14 15")
     farm.submit_order(farm.sign_order("revoke 12 --duty-key duty.key"), node_id=14)
-    farm.submit_order(farm.sign_order("authority delegate next.key --limit 2"))
+    farm.submit_order(farm.sign_order(f"authority {command}"))
+    farm.wait_for_common_key(1, 11, 12, 13)
+    for action in ("stop", "start"):
+        farm.run_command(f"cluster {action} 14 15")
     farm.run_command("cluster heal")
-    farm.wait_for_common_key(1, 11, 13, 14, 15)
-    assert farm.get_status(14)["revoked_count"] == 1
 
-    options = "-s mesh/nodes/1 --sites identities/sites.json --wait --timeout 90".split()
-    command = [bin_directory / "fieldmesh", "lockout", *options]
-    answer = subprocess.run(command, cwd=farm.directory, capture_output=True, text=True).stdout
-    if answer.startswith("Up to date"):
-        raise KnownIssueError("nodes 14 and 15 refuse id 12, and the pump does not say so")
-    assert answer.startswith("Unknown")
+    assert farm.query_lockout("--wait --timeout 90").startswith("Yes")
+    farm.wait_for_lockout(12)
+    assert farm.get_status(12)["key_id"] != farm.get_status(1)["key_id"]
+
+    farm.save_order_list(1)
+    farm.submit_order(farm.sign_order("authority take-over --orders orders.json"))
+    wait_until(lambda: farm.get_status(15)["key_final"])
+    assert json.loads(farm.run_command("authority status --json").stdout)["revoked_ids"] == [12]
 
 
 def test_outdated_authority_learns_that_its_delegation_conflicts(farm):
@@ -215,12 +225,19 @@ def test_key_file_is_private_and_needs_its_own_passphrase(offline_farm):
     order = offline_farm.sign_order("revoke 12 --duty-key duty.key")
     fields = json.loads(offline_farm.run_command(f"inspect {order} --json").stdout)
     assert (fields["signature"], fields["revoked_sites"]) == ("valid", ["Ford"])
+    text = offline_farm.run_command("inspect duty.key").stdout
+    secret = json.loads((offline_farm.directory / "duty.key").read_text())["sealed_secret"]
+    assert "Ford" in text and secret not in text
+    result = offline_farm.run_command("inspect identities/sites.json", 2)
+    assert "not a fieldmesh-duty-key" in result.stderr
 
 
 def test_new_pump_gets_no_id_that_the_duty_key_can_revoke(offline_farm):
     roster_path = offline_farm.directory / "roster.csv"
     roster_path.write_text(ROSTER + "2,pump,East,500,0,\n")
     assert "an id above 15" in offline_farm.run_command("provision roster.csv", 2).stderr
+    offline_farm.sign_order("authority cancel-duty-key")
+    assert "--void 1" in offline_farm.run_command("provision roster.csv", 2).stderr
     assert not (offline_farm.directory / "identities/2.identity").exists()
 
     roster_path.write_text(ROSTER + "20,pump,East,500,0,\n21,controller,Mill,600,0,20\n")

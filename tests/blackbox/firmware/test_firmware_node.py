@@ -1,6 +1,7 @@
 """The Cortex-M4 image as RELAY, the only path between real daemons."""
 
 import os
+import shutil
 
 import pytest
 from support.emulated_board import EmulatedController
@@ -111,6 +112,41 @@ def test_image_passes_the_key_on_and_refuses_the_thief(local_mesh, board, run_on
     assert [event for event in later_events if str(THIEF) in event.split()[1:]] == []
     assert local_mesh.get_status(THIEF)["key_id"] != local_mesh.get_status(PUMP)["key_id"]
     assert read_readings(local_mesh.connect_client(PUMP)) == [b"relayed"]
+
+
+def test_image_passes_on_a_duty_order_that_crosses_the_cancellation(
+    local_mesh, board, run_fieldmesh, run_on_node, tmp_path
+):
+    shutil.copytree(local_mesh.network / "own", tmp_path / "authority")
+    environment = os.environ | dict.fromkeys(
+        ("FIELDMESH_PASSPHRASE", "FIELDMESH_DUTY_PASSPHRASE"), "passphrase of the test network"
+    )
+    for command in (
+        "authority delegate duty.key --limit 2 --yes -o delegation.order",
+        f"revoke {THIEF} --duty-key duty.key --yes -o duty.order",
+        "authority cancel-duty-key --yes -o cancellation.order",
+    ):
+        run_fieldmesh(*command.split(), cwd=tmp_path, env=environment)
+    local_mesh.start_nodes(PUMP, LEAF)
+    run_on_node(PUMP, "submit", tmp_path / "delegation.order")
+    # The delegation also carries the authority's rotation count of 1.
+    wait_for_key(local_mesh, board, 2, [PUMP, LEAF])
+
+    board.cut_power()
+    run_on_node(LEAF, "submit", tmp_path / "duty.order", "--timeout", 1, expected_status=1)
+    local_mesh.stop_node(LEAF)
+    board.power_on()
+    run_on_node(PUMP, "submit", tmp_path / "cancellation.order")
+    wait_for_key(local_mesh, board, 3, [PUMP])
+    local_mesh.start_nodes(LEAF)
+    wait_for_key(local_mesh, board, 4, [PUMP, LEAF])
+    assert board.read_events("revocation") == [f"revocation {THIEF}"]
+
+    adoption = board.read_events("epoch_adopted")[-1]
+    board.cut_power()
+    board.power_on()
+    assert board.wait_for_event("epoch_adopted") == adoption
+    exchange_messages(local_mesh)
 
 
 def test_image_keeps_its_key_and_readings_through_power_cuts(local_mesh, board, run_on_node):

@@ -29,7 +29,7 @@ class DelegatedKey {
       : key_(make_duty_secret(seed), authority.get_root_key()),
         delegation_(
             authority.sign_delegation(key_.make_delegation(id_limit, kLastId), pump_ids)->bytes),
-        serial_(authority.get_ledger().get_duty().state.get_serial()) {}
+        serial_(authority.get_ledger().get_duty().get_serial()) {}
 
   const ByteVector& get_delegation() const { return delegation_; }
   ByteVector sign_ids(std::initializer_list<std::uint32_t> values) {

@@ -91,7 +91,7 @@ TEST_F(DutyKeyTest, TwoSetsOfAStolenKeyMergeWithoutTheRoot) {
   ASSERT_NE(pump.get_status().state.digest, leaf.get_status().state.digest);
   set_connected(true);
   mesh.run_for(60s);
-  expect_lockout(DutyState::kEpochsPerSerial);
+  expect_lockout(1 + DutyState::kClosingIncrement);
   EXPECT_FALSE(pump.get_revocation_log().is_revoked(NodeId{200}));
   EXPECT_FALSE(leaf.get_revocation_log().is_revoked(NodeId{100}));
 
@@ -99,13 +99,59 @@ TEST_F(DutyKeyTest, TwoSetsOfAStolenKeyMergeWithoutTheRoot) {
   east.forget_observed_state();
   east.restart_node();
   mesh.run_for(60s);
-  expect_lockout(DutyState::kEpochsPerSerial);
+  expect_lockout(1 + DutyState::kClosingIncrement);
 }
 
-TEST_F(DutyKeyTest, OrderThatRacesWithTheCancellationDoesNotSplitTheMesh) {
-  submit_order(pump, key.sign_ids({5}));
+TEST_F(DutyKeyTest, OrderThatCrossesTheCancellationLocksOutItsDevice) {
   set_connected(false);
   submit_order(pump, mesh.authority.sign_delegation({})->bytes);
+  submit_order(leaf, key.sign_ids({5}));
+  ASSERT_EQ(stolen.get_status().key_commitment, pump.get_status().key_commitment);
+  for (NodeDevice* device : {&pump, &west, &east, &leaf}) device->restart_node();
+  set_connected(true);
+  mesh.run_for(60s);
+  expect_lockout(3);
+  EXPECT_TRUE(pump.get_revocation_log().is_revoked(stolen.id));
+}
+
+TEST_F(DutyKeyTest, LateOrderReachesANodeThatNeverHadItsDelegationAndKeepsTheFastPath) {
+  set_connected(false);
+  submit_order(leaf, key.sign_ids({5}));
+  DelegatedKey next(mesh.authority, 2, {pump.id}, 2);
+  for (NodeDevice* device : {&pump, &west, &stolen}) {
+    device->flash = {};
+    device->forget_observed_state();
+    device->restart_node();
+  }
+  submit_order(pump, next.get_delegation());
+  set_connected(true);
+  mesh.run_for(60s);
+  expect_lockout(3);
+
+  mesh.sent_frames.clear();
+  submit_order(leaf, next.sign_ids({100}));
+  const auto frames = mesh.find_sent_frames(FrameType::kOrderBroadcast, west.id);
+  ASSERT_FALSE(frames.empty());
+  EXPECT_EQ(parse_order_chunk_message(parse_frame(frames[0])->body)->unverified_hop_count, 2);
+}
+
+TEST_F(DutyKeyTest, CancelledKeyRevokesNobodyByBroadcast) {
+  const auto broadcast_order = [&](const ByteVector& order) {
+    const OrderChunkMessage message{Epoch{9}, {parse_order(order)->id, 0}, order};
+    west.receive_frame(encode_order_broadcast(east.id, message));
+    mesh.run_for(20s);
+  };
+  broadcast_order(key.sign_ids({5}));
+  submit_order(pump, mesh.authority.sign_delegation({})->bytes);
+  broadcast_order(key.sign_ids({4}));
+  expect_lockout(3);
+  EXPECT_FALSE(west.get_revocation_log().is_revoked(leaf.id));
+}
+
+TEST_F(DutyKeyTest, OrderOfAVoidKeyDoesNotSplitTheMesh) {
+  submit_order(pump, key.sign_ids({5}));
+  set_connected(false);
+  submit_order(pump, mesh.authority.sign_delegation({}, {}, 1)->bytes);
   submit_order(leaf, key.sign_ids({200}));
   set_connected(true);
   mesh.run_for(60s);

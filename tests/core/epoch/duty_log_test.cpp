@@ -14,6 +14,7 @@ namespace fieldmesh::test {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 struct SilentObserver final : Observer {};
@@ -33,7 +34,7 @@ class DutyNode {
       result = log->add_chunk(head.get_layout().get_chunk(order, index));
     return result;
   }
-  /// Returns true if an order of `source` has changed the state.
+  /// Returns true if an order of `source` was stored.
   bool fetch_orders(const DutyNode& source) {
     bool has_changed = false;
     for (std::size_t order_index = source.log->get_order_count(); order_index-- > 0;) {
@@ -41,7 +42,9 @@ class DutyNode {
       for (std::size_t index = 0; const auto chunk = source.log->read_chunk(order_index, index);
            ++index)
         order.insert(order.end(), chunk->begin(), chunk->end());
+      const std::size_t order_count = log->get_order_count();
       has_changed |= receive_order(order) == OrderOutcome::kApplied;
+      has_changed |= log->get_order_count() != order_count;
     }
     return has_changed;
   }
@@ -154,10 +157,10 @@ TEST_F(DutyLogTest, EmptyNodeRefusesTheSameIdsAsItsSource) {
   EXPECT_THAT(empty.list_revoked_ids(), ElementsAre(10));
 }
 
-TEST_F(DutyLogTest, CancellationKeepsTheIdsUntilTheRootListsThem) {
+TEST_F(DutyLogTest, VoidKeyTakesNoOrderAndKeepsItsIdsUntilTheRootListsThem) {
   ASSERT_TRUE(node.receive_order(key.sign_ids({10})));
-  EXPECT_FALSE(node.log->get_duty_log().is_local_id(NodeId{10}));
-  ASSERT_EQ(node.receive_order(authority.sign_delegation({})->bytes), OrderOutcome::kApplied);
+  ASSERT_EQ(node.receive_order(authority.sign_delegation({}, {}, 1)->bytes),
+            OrderOutcome::kApplied);
   // Compaction then has erased every order that the log has dropped.
   for (int count = 0; count < 2500; ++count) {
     ASSERT_TRUE(node.receive_order(authority.sign_rotation()->bytes));
@@ -168,7 +171,7 @@ TEST_F(DutyLogTest, CancellationKeepsTheIdsUntilTheRootListsThem) {
     EXPECT_EQ(node.receive_order(key.sign_ids({11})), OrderOutcome::kRedundant);
     EXPECT_EQ(node.receive_order(key.get_delegation()), OrderOutcome::kRedundant);
     EXPECT_THAT(node.list_revoked_ids(), ElementsAre(10));
-    EXPECT_TRUE(node.log->get_duty_log().is_local_id(NodeId{10}));
+    EXPECT_THAT(node.log->get_duty_log().get_ids(), ElementsAre(NodeId{10}));
   }
   ASSERT_TRUE(node.receive_order(authority.sign_revocation(std::array{NodeId{10}})->bytes));
   for (int boot_count = 0; boot_count < 2; ++boot_count, node.restart_log()) {
@@ -177,6 +180,66 @@ TEST_F(DutyLogTest, CancellationKeepsTheIdsUntilTheRootListsThem) {
     EXPECT_EQ(node.log->get_order_count(), 2U);
     EXPECT_EQ(node.log->get_state().digest, authority.derive_final_key().state_digest);
   }
+}
+
+TEST_F(DutyLogTest, OrderOutlastsEveryLaterDelegationThatTheAuthoritySigns) {
+  const ByteVector order = key.sign_ids({10});
+  ASSERT_TRUE(node.receive_order(order));
+  DutyNode other(authority);  // It never had the first delegation.
+  for (std::uint8_t serial = 2; serial < kMaxDutySerialCount; ++serial)
+    ASSERT_TRUE(other.receive_order(DelegatedKey(authority, 3, {}, serial).get_delegation()));
+  EXPECT_THAT(authority.sign_delegation({.id_limit = 3}).error().message, HasSubstr("--void 5"));
+  ASSERT_TRUE(other.receive_order(authority.sign_delegation({})->bytes));
+  EXPECT_FALSE(authority.sign_delegation({}));
+  EXPECT_EQ(other.log->get_state().digest, authority.derive_final_key().state_digest);
+
+  while (node.fetch_orders(other)) continue;
+  node.restart_log();
+  EXPECT_NE(other.log->get_state().digest, node.log->get_state().digest);
+  EXPECT_EQ(other.receive_order(key.get_delegation()), OrderOutcome::kRedundant);
+  EXPECT_EQ(other.log->add_order(order).error(), OrderError::kDutyKeyNotInForce);
+  EXPECT_TRUE(other.fetch_orders(node));
+
+  authority.merge_order(parse_order(order).value(), order);
+  for (int boot_count = 0; boot_count < 2; ++boot_count, other.restart_log()) {
+    EXPECT_THAT(other.list_revoked_ids(), ElementsAre(10));
+    EXPECT_EQ(other.log->get_state().digest, node.log->get_state().digest);
+    EXPECT_EQ(other.log->get_state().digest, authority.derive_final_key().state_digest);
+    EXPECT_EQ(other.log->get_state().epoch, authority.get_ledger().get_epoch());
+  }
+}
+
+TEST_F(DutyLogTest, RetiredKeyKeepsItsLimitAndItsProtectedIds) {
+  ASSERT_TRUE(node.receive_order(key.sign_ids({10, 11})));
+  ASSERT_TRUE(node.receive_order(DelegatedKey(authority, 25, {}, 2).get_delegation()));
+  EXPECT_EQ(node.receive_order(key.sign_ids({40})), OrderOutcome::kRedundant);
+  EXPECT_EQ(node.receive_order(key.sign_ids({12, 13})), OrderOutcome::kApplied);
+  EXPECT_EQ(node.receive_order(key.sign_ids({14})), OrderOutcome::kRedundant);
+  node.restart_log();
+  EXPECT_TRUE(node.log->get_duty_log().read_key(1).is_closed());
+  EXPECT_FALSE(node.is_closed());
+  EXPECT_THAT(node.list_revoked_ids(), ElementsAre(10, 11));
+}
+
+TEST_F(DutyLogTest, YearsOfDelegationsLeaveOnlyThoseThatAreNotVoid) {
+  for (std::uint16_t serial = 2; serial <= 600; ++serial) {
+    const auto void_serial = static_cast<std::uint16_t>(serial - 2);
+    ASSERT_EQ(
+        node.receive_order(authority.sign_delegation({.id_limit = 3}, {}, void_serial)->bytes),
+        OrderOutcome::kApplied);
+  }
+  node.restart_log();
+  EXPECT_EQ(node.log->get_order_count(), 2U);
+  EXPECT_EQ(node.log->get_state().digest, authority.derive_final_key().state_digest);
+}
+
+TEST_F(DutyLogTest, RetiredKeysTakeTheirRoomFromTheRevokedIds) {
+  const std::size_t id_count = authority.get_ledger().count_remaining_ids();
+  const DelegatedKey largest(authority, kMaxDutyIdCount, {}, 2);
+  ASSERT_TRUE(authority.sign_delegation({}));
+  EXPECT_LT(authority.get_ledger().count_remaining_ids(), id_count);
+  ASSERT_TRUE(authority.sign_delegation({}, {}, 3));
+  EXPECT_EQ(authority.get_ledger().count_remaining_ids(), id_count);
 }
 
 TEST_F(DutyLogTest, PowerLossLeavesTheOldOrTheNewState) {
@@ -233,14 +296,18 @@ TEST(DutyMergeTest, LogsConvergeAndEachKeyRevokesAtMostItsLimit) {
   }
   orders.push_back(mesh.authority.sign_revocation(std::array{NodeId{1000}})->bytes);
   orders.push_back(mesh.authority.sign_delegation({})->bytes);
+  orders.push_back(copy.sign_delegation({}, {}, 1)->bytes);
+  orders.push_back(mesh.authority.sign_delegation({}, {}, 2)->bytes);
 
   std::size_t closed_count = 0;
-  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+  std::size_t retired_count = 0;
+  for (std::uint64_t seed = 0; seed < 225; ++seed) {
     SCOPED_TRACE(seed);
     radio::Random random(seed);
     std::deque<DutyNode> nodes;
     while (nodes.size() < 5) nodes.emplace_back(mesh.authority);
-    const std::uint32_t order_count = std::array<std::uint32_t, 4>{11, 22, 33, 35}[seed % 4];
+    const std::uint32_t order_count =
+        std::array<std::uint32_t, 6>{11, 22, 33, 35, 36, 37}[seed % 6];
     for (std::uint32_t step_count = 5 + random.draw_below(60); step_count > 0; --step_count) {
       DutyNode& node = nodes[random.draw_below(5)];
       const RevocationState before = node.log->get_state();
@@ -261,8 +328,16 @@ TEST(DutyMergeTest, LogsConvergeAndEachKeyRevokesAtMostItsLimit) {
       }
     }
     closed_count += nodes[0].is_closed() ? 1 : 0;
+    const DutyLog& duty = nodes[0].log->get_duty_log();
+    const bool is_settled = duty.get_void_serial() == 0 && !duty.read_key(1).is_closed() &&
+                            !duty.read_key(2).is_closed();
+    retired_count +=
+        is_settled && duty.get_state().get_serial() > 1 && !duty.read_key(1).get_ids().empty() ? 1
+                                                                                               : 0;
     for (const DutyNode& node : nodes) {
       ASSERT_EQ(node.log->get_state().digest, nodes[0].log->get_state().digest);
+      // No order is lost unless every node can tell, or the root has said so.
+      ASSERT_TRUE(!is_settled || node.list_revoked_ids() == nodes[0].list_revoked_ids());
       std::map<std::uint32_t, std::uint32_t> counts_by_key;
       for (const std::uint32_t id : node.list_revoked_ids())
         ASSERT_LE(++counts_by_key[id / 100], kLimit);
@@ -270,6 +345,7 @@ TEST(DutyMergeTest, LogsConvergeAndEachKeyRevokesAtMostItsLimit) {
     }
   }
   EXPECT_GT(closed_count, 15U);
+  EXPECT_GT(retired_count, 5U);
 }
 
 }  // namespace

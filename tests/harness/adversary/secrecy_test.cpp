@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/epoch/key_store.h"
+#include "core/epoch/state_hasher.h"
 #include "core/epoch/status_message.h"
 #include "core/routing/beacon.h"
 #include "core/storage/page_map.h"
@@ -19,7 +20,10 @@ constexpr NodeId kThief{3};
 /// adversary of its own.
 class SecrecyTest : public testing::Test {
  protected:
-  SecrecyTest() {
+  explicit SecrecyTest(const std::string& settings = "")
+      : mesh(build_small_scenario(settings + R"(
+            event = [{ at_s = 2, action = "rotate", via = [2] },
+                     { at_s = 15, action = "revoke", nodes = [3], via = [2] }])")) {
     mesh.simulation.get_medium().add_tap([this](const radio::Transmission& transmission) {
       if (parse_frame(transmission.bytes)) air.emplace_back(transmission.bytes);
     });
@@ -42,9 +46,7 @@ class SecrecyTest : public testing::Test {
 
   HostCrypto crypto;
   std::vector<FrameBuffer> air;
-  SimulatedMesh mesh{build_small_scenario(
-      R"(event = [{ at_s = 2, action = "rotate", via = [2] },
-                  { at_s = 15, action = "revoke", nodes = [3], via = [2] }])")};
+  SimulatedMesh mesh;
 };
 
 TEST_F(SecrecyTest, ThiefOpensEverythingBeforeRevocationAndNothingAfter) {
@@ -59,6 +61,27 @@ TEST_F(SecrecyTest, ThiefOpensEverythingBeforeRevocationAndNothingAfter) {
   }
   EXPECT_GT(secrecy["trials"]["tried"], 1000);
   EXPECT_EQ(secrecy["trials"]["opened"], 0);
+}
+
+/// With a history, no node reports the provisioned key until one loses its key store.
+class InitialKeyTest : public SecrecyTest {
+ protected:
+  InitialKeyTest() : SecrecyTest("history = { revoked_count = 5 }") {
+    const EpochKey key = bind_key(crypto, Epoch{0}, compute_state_digest(crypto, {}, {}),
+                                  get_thief_identity().initial_epoch_key);
+    mesh.run->get_history().record_epoch(31s, node, key.epoch, key.commitment);
+  }
+
+  NodeIndex node = mesh.run->get_field().find_index(kPump).value();
+};
+
+TEST_F(InitialKeyTest, DetectsItsUse) {
+  EXPECT_THAT(collect_check_names(check_air().violations), ElementsAre("secrecy"));
+}
+
+TEST_F(InitialKeyTest, ReportThatIsRetiredAtOnceIsNoAdoption) {
+  mesh.run->get_history().record_retirement(31s, node, Epoch{0});
+  EXPECT_THAT(check_air().violations, testing::IsEmpty());
 }
 
 /// Has what a neighbour of the thief needs to wrap the new key for it.
