@@ -53,3 +53,25 @@ only a link with a session becomes suspect, and so searches. A handshake now sea
 | **From the fourth** | 37 | 8 s |
 
 **What remains.** A beacon is on channel 0 only. If no frame at all crosses a link there, and neither end has a session and the other's phase, nothing starts a search.
+
+## Inferring a jam that nobody senses
+
+**Problem.** Of 6,296 random scenarios, 46 had a violation, and 10 of those had lasting interference on channel 0. With all other events removed, three of four still failed.
+Interference of 7 dB is below the threshold of the energy measurement, and bursts of 0.2 ms are no tones but look like congestion, which forbade every search.
+One answer on channel 0 also erased a link's memory of channel 8, so each link started again from a suspect state.
+
+Each cell is the reading p99 of two seeds, in seconds. The busy cell has 1,000 nodes, 167 readings a second, 1 Mbit/s, 15% loss and no interference.
+
+| Design | 7 dB, low power (5302319) | Short bursts (5300107) | Busy cell |
+| --- | --- | --- | --- |
+| Before | 147, 318 | 241, 449 | 3.8, 3.0; two more seeds 3.0, 7.4 |
+| Four repairs on channel 8 within seconds mean a jam of 100 s | 16, 23 | 162, 236 | Not run |
+| The same, and searches on a congested channel | 14, 12 | 5, 14 | **21, 11** |
+| Both only while over three quarters of the unicasts on channel 0 fail | 15, 15 | 18, 18 | 4.1, 5.5 |
+| The same, for at least 5 s | 17, 28 | 25, 51 | 4.2, 3.9; 3.7, 3.4 |
+| **The same, but the jam ends when channel 0 works, and has no timer** | 17, 29 | 22, 27 | 3.9, 4.1; 3.3, 4.0 |
+
+The fastest design under interference took the collisions beside a busy pump for a jam. Even the last but one inferred about 36 jams in each run of the busy cell, and each cost 100 s.
+So a wrong inference must be cheap: the chosen design keeps probing channel 0. The fourth row left the currents of a quiet field and of one with 20% loss within 2%.
+
+**What remains.** With short bursts over a whole field of light traffic, the first readings still take up to 80 s, because a sender needs 32 failures. Before, almost none arrived.
