@@ -365,8 +365,9 @@ void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
     }
     violations.add_violation(
         "pump_refill", evidence.end_time, evidence.field.get_id(message->destination),
-        "message {} is on no pump's last disk, and node {} did not send it again", message->number,
-        evidence.field.get_id(controller));
+        "message {} is on no pump's last disk, and node {} did not send it again {}",
+        message->number, evidence.field.get_id(controller),
+        is_refill_over ? "before a later one" : "within the timeout");
   }
 }
 
