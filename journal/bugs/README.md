@@ -1,6 +1,6 @@
 # Bug records
 
-Each record says how a bug was found, its cause, its fix and its test. [Known issues](../../README.md#known-issues) lists the open ones.
+Each record says how a bug was found, its cause, its fix and its test. [Known issues](../../docs/known-issues.md) lists the open ones.
 
 - [An abandoned order served its thief through a relay, and could not return](abandoned-order-serves-or-refuses-wrong-ids.md)
 - [An aborted MQTT handshake made the bridge rewind as after a broker crash](aborted-mqtt-handshake-rewinds.md)

@@ -1,4 +1,4 @@
-"""The strict expected failures behind the README's known issues."""
+"""The strict expected failures behind docs/known-issues.md."""
 
 import pytest
 
