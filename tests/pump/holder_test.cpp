@@ -212,6 +212,29 @@ TEST_F(HolderTest, ReadingsOfAssignmentsThatOverflowTheLedgerStayWithTheirPumps)
   EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(third_pump), 0U);
 }
 
+using HolderHeavyTest = HolderTest;
+
+TEST_F(HolderHeavyTest, EachOfAHundredHoldersIsRefilledWithinTheRouteTable) {
+  for (std::uint32_t id = 100; id < 200; ++id) further_pumps.emplace_back(environment, NodeId{id});
+  pumps = list_pumps();
+  const auto holders = std::span(pumps).last(100);
+  for (const Pump* holder : holders) {
+    move_controller(*holder);
+    deliver_readings(1);
+  }
+  move_controller(pump);
+  controller.restart_node();
+  for (Pump* holder : holders) replace_disk(*holder);
+  std::set<NodeId>& required_ids = controller.get_network().required_pump_ids;
+  for (Duration elapsed{}; elapsed < 5h; elapsed += kRouteDemandTimeout) {
+    required_ids.clear();
+    run_for(kRouteDemandTimeout);
+    EXPECT_LT(required_ids.size() + kMaxStandbyCount, kRouteCapacity);
+  }
+  for (MessageNumber number = 0; number < holders.size(); ++number)
+    EXPECT_THAT(read_sorted_numbers(*holders[number]), ElementsAre(number));
+}
+
 // Version 0.2.0 kept only the last 8 moves. An earlier pump may be intact, or revoked or emptied.
 TEST_F(HolderTest, ReadingsWhoseHolderIsForgottenAreCopiedUnderTheirIds) {
   for (int assignment_index = 0; assignment_index < 5; ++assignment_index) {

@@ -11,6 +11,8 @@ constexpr int kTimeoutFactor = 4;
 constexpr Duration kMinRetryInterval = 10s;
 constexpr Duration kWitnessPollInterval = 2s;
 constexpr int kReservedStartCount = 12;
+/// Suffices for an exchange with each holder of a window at kSecondarySessionRate.
+constexpr Duration kHolderWindowDuration = 30min;
 
 }  // namespace
 
@@ -118,6 +120,7 @@ void SecondarySession::run_timers() {
   follow_failover();
   if (is_active() && (now >= timeout_at_ || !is_former_pump(context_.pump_id)))
     end_exchange(/*is_complete=*/session_.is_open() && ranges_.is_reconciled());
+  advance_holder_window();
   visit_pumps([&](NodeId pump_id) {
     // Only its route shows that a former pump has restarted, possibly without its disk.
     if (is_former_pump(pump_id)) context_.network.require_route(pump_id);
@@ -127,6 +130,17 @@ void SecondarySession::run_timers() {
   if (is_on_standby() && (outbox_.get_queued_count() > 0 || valve_.get_close_time()))
     session_.expedite_hello();
   while (is_active() && get_send_deadline() <= now) send_next_segment();
+}
+
+void SecondarySession::advance_holder_window() {
+  const Instant now = context_.clock.get_time();
+  const NodeId last_id = visit_holder_window([](NodeId /*pump_id*/) {});
+  if (last_id == kNoNode && window_after_id_ == kNoNode) {
+    window_end_at_ = kNever;
+  } else if (window_end_at_ == kNever || now >= window_end_at_) {
+    if (now >= window_end_at_) window_after_id_ = last_id;
+    window_end_at_ = now + kHolderWindowDuration;
+  }
 }
 
 void SecondarySession::follow_failover() {
@@ -238,9 +252,9 @@ void SecondarySession::send_next_segment() {
 }
 
 Instant SecondarySession::get_deadline() const {
-  Instant deadline = kNever;
+  Instant deadline = window_end_at_;
   if (is_failover_ && !is_on_standby() && choose_standby(kNoNode) != kNoNode)
-    deadline = standby_retry_at_;
+    deadline = std::min(deadline, standby_retry_at_);
   if (is_on_standby() && closer_id_ != kNoNode && is_failover_)
     deadline = std::min(deadline, standby_retry_at_);
   deadline = std::min(deadline, get_preparation_time());

@@ -49,6 +49,11 @@ class SecondarySession final : private ControlSource {
   Instant get_deadline() const;
 
  private:
+  /// The holders that need a route at one time. The routes of two windows overlap for
+  /// kRouteDemandTimeout, and must leave room for the owner, its standbys and relayed traffic.
+  static constexpr std::size_t kHolderWindowSize = 12;
+  static_assert(2 * kHolderWindowSize + 1 + kMaxStandbyCount < kRouteCapacity);
+
   /// The latest attempt at one pump.
   struct Exchange {
     NodeId pump_id{};
@@ -71,10 +76,24 @@ class SecondarySession final : private ControlSource {
   bool is_listed_standby(NodeId pump_id) const {
     return std::ranges::count(standbys_, pump_id) > 0;
   }
-  /// Calls `visitor` with each holder, each LeftStandby and the pump that has asked for an
-  /// inventory.
+  /// Calls `visitor` with each holder in the window. Returns the last one if the ledger has further
+  /// holders, and otherwise kNoNode.
+  NodeId visit_holder_window(auto visitor) const {
+    const HolderLedger& ledger = outbox_.get_ledger();
+    NodeId pump_id = window_after_id_;
+    for (std::size_t count = 0; count < kHolderWindowSize; ++count) {
+      pump_id = ledger.find_next_holder(pump_id);
+      if (pump_id == kNoNode) return kNoNode;
+      visitor(pump_id);
+    }
+    return ledger.find_next_holder(pump_id) == kNoNode ? kNoNode : pump_id;
+  }
+  /// Moves the window to the next holders, if it is due.
+  void advance_holder_window();
+  /// Calls `visitor` with each holder in the window, each LeftStandby and the pump that has asked
+  /// for an inventory.
   void visit_pumps(auto visitor) const {
-    outbox_.get_ledger().visit_holders(visitor);
+    visit_holder_window(visitor);
     for (const LeftStandby& left : left_standbys_) visitor(left.pump_id);
     if (requester_id_ != kNoNode) visitor(requester_id_);
   }
@@ -118,6 +137,8 @@ class SecondarySession final : private ControlSource {
   StaticVector<Exchange, kRouteCapacity> exchanges_;
   RateLimiter<kSecondarySessionRate> start_budget_;
   Instant timeout_at_{};
+  /// kNever while the window contains all holders.
+  Instant window_end_at_ = kNever;
   /// The earliest time for the next attempt to start a session with a standby.
   Instant standby_retry_at_{};
   /// The earliest time at which a close makes a failover change its standby.
@@ -128,6 +149,8 @@ class SecondarySession final : private ControlSource {
   std::optional<DiskGeneration> standby_disk_generation_;
   StaticVector<LeftStandby, kMaxStandbyCount> left_standbys_;
   std::uint32_t answer_count_ = 0;
+  /// The window has the kHolderWindowSize lowest holder ids above this one.
+  NodeId window_after_id_ = kNoNode;
   NodeId requester_id_ = kNoNode;
   /// A pump that holds a close. Its exchange lasts until the timeout.
   NodeId closer_id_ = kNoNode;

@@ -61,7 +61,7 @@ HolderLedger::Interval search_entries(const Entries& entries, SequenceNumber seq
 
 HolderLedger::HolderLedger(MessageStore& store, const RevocationLog& revocations,
                            NodeId provisioned_pump_id)
-    : store_(store) {
+    : store_(store), revocations_(revocations) {
   const auto record = store.read_ledger_record(LedgerKind::kHolders);
   if (record) entries_ = parse_entries<decltype(entries_)>(*record);
   for (auto spilled = store.read_spilled_ledger(SpilledLedger::kNewest); spilled;
@@ -121,6 +121,16 @@ bool HolderLedger::has_holder_ending_in(SequenceNumber low, SequenceNumber high)
   return false;
 }
 
+NodeId HolderLedger::find_next_holder(NodeId previous_id) const {
+  NodeId next_id = kNoNode;
+  const auto consider_id = [&](NodeId id) {
+    if (id > previous_id && (next_id == kNoNode || id < next_id)) next_id = id;
+  };
+  for (const NodeId pump_id : spilled_pump_ids_) consider_id(pump_id);
+  for (const Entry& entry : entries_) consider_id(entry.get_pump_id());
+  return next_id;
+}
+
 void HolderLedger::assign_range(SequenceNumber begin, SequenceNumber end, Holder holder) {
   const Interval current = find_interval(begin);
   if (begin >= end || (current.get_holder() == holder && current.end >= end)) return;
@@ -166,8 +176,14 @@ void HolderLedger::evict_oldest_entries() {
 void HolderLedger::add_spilled_pumps(const SpilledEntries& entries) {
   for (const Entry& entry : entries) {
     const NodeId pump_id = entry.get_pump_id();
-    if (pump_id != kNoNode && std::ranges::count(spilled_pump_ids_, pump_id) == 0)
-      spilled_pump_ids_.push_back_evicting(pump_id);
+    if (pump_id == kNoNode || std::ranges::count(spilled_pump_ids_, pump_id) > 0) continue;
+    const auto is_revoked = [this](NodeId id) { return revocations_.is_revoked(id); };
+    if (!spilled_pump_ids_.full()) {
+      spilled_pump_ids_.push_back(pump_id);
+    } else if (NodeId* const revoked_id = std::ranges::find_if(spilled_pump_ids_, is_revoked);
+               revoked_id != spilled_pump_ids_.end()) {
+      *revoked_id = pump_id;
+    }
   }
 }
 

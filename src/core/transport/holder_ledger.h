@@ -54,11 +54,8 @@ class HolderLedger {
   SequenceNumber find_failover_begin() const;
   /// True if the last interval of some pump has its end in [`low`, `high`].
   bool has_holder_ending_in(SequenceNumber low, SequenceNumber high) const;
-  /// Calls `visitor` with the pump of each interval.
-  void visit_holders(auto visitor) const {
-    for (const NodeId pump_id : spilled_pump_ids_) visitor(pump_id);
-    for (const Entry& entry : entries_) visitor(entry.get_pump_id());
-  }
+  /// Returns the lowest id above `previous_id` among the pumps of all intervals, or kNoNode.
+  NodeId find_next_holder(NodeId previous_id) const;
 
   void assign_range(SequenceNumber begin, SequenceNumber end, Holder holder);
   [[nodiscard]] bool save_changes();
@@ -82,9 +79,11 @@ class HolderLedger {
   void insert_entry(Entry entry);
 
   MessageStore& store_;
+  const RevocationLog& revocations_;
   /// Ordered by `begin`. An encoded entry takes at least 2 bytes.
   StaticVector<Entry, LedgerRecord::capacity() / 2> entries_;
-  StaticVector<NodeId, kRouteCapacity> spilled_pump_ids_;
+  /// A network has no more unrevoked pumps, so a full table has a revoked one to evict.
+  StaticVector<NodeId, kMaxPumpCount> spilled_pump_ids_;
   bool has_changes_ = false;
 };
 
