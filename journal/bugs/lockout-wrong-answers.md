@@ -37,4 +37,11 @@ The file of that snapshot records an observation, so it is true on any disk, and
 
 **The price.** A pump that started less than 65 s before the order, or after it, cannot excuse a controller until the next order.
 
-**Not covered.** A controller that only its standby heard in those 65 s counts as silent if that standby then loses its whole disk.
+## A standby's lost disk did the same
+
+Only the controller's own pump had to have run for those 65 s. If only a standby had heard the controller, and then lost its whole disk, the answer was "All reachable".
+
+| Option | Verdict |
+| --- | --- |
+| Also ask the controller's standbys | It misses the pump that the order itself has moved the controller from. |
+| **Every pump that has confirmed must have a snapshot of those 65 s** | The claim is that no pump heard the controller, so it needs each pump. One that starts late now withholds the excuse from the whole farm, until the next order. |

@@ -45,6 +45,11 @@ class Tally {
     if (entry->last_seen_at < device.last_seen_at) entry = device;
     entry->was_silent = was_silent;
   }
+  void clear_silence() {
+    for (auto& [id, device] : devices_) {
+      if (device) device->was_silent = false;
+    }
+  }
   UnconfirmedDevice* find_unconfirmed(NodeId id) {
     const auto entry = devices_.find(id);
     return entry != devices_.end() && entry->second ? &*entry->second : nullptr;
@@ -192,6 +197,8 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
   Tally controllers(revoked_ids);
   // The pumps that can tell that a controller which they have never heard was silent.
   std::set<NodeId> informed_pump_ids;
+  // Any pump may have heard a controller, as its standby or former owner, and lost that record.
+  bool may_lack_contact = false;
   for (const PumpSummary& pump : summaries.pumps) {
     const auto unconfirmed = judge_pump(summaries, pump, window);
     const bool is_silent = unconfirmed && unconfirmed->was_silent;
@@ -202,6 +209,8 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
     }
     if (is_silent || (!unconfirmed && has_listened_before_order(summaries, pump)))
       informed_pump_ids.insert(pump.id);
+    else if (!unconfirmed && !revoked_ids.contains(pump.id))
+      may_lack_contact = true;
     FIELDMESH_TRY(count_controllers(send_request, summaries, pump, is_silent, controllers));
   }
   FIELDMESH_TRY_ASSIGN(
@@ -239,6 +248,7 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
       if (site.role != Role::kPump) device->was_silent &= informed_pump_ids.contains(pump_id);
     }
   }
+  if (may_lack_contact) controllers.clear_silence();
   lockout.has_site_list = names.contains(own_id);
   lockout.pump_count = pumps.size();
   lockout.controller_count = controllers.size();

@@ -130,6 +130,20 @@ TEST_P(LockoutAnswerTest, EmptyDatabaseDoesNotMakeAControllerSilent) {
   EXPECT_EQ(query_answer(), "Not yet");
 }
 
+TEST_P(LockoutAnswerTest, EmptiedStandbyDoesNotMakeAControllerSilent) {
+  create_farm(2);
+  const NodeId controller{20};
+  get_pump(1).table[controller] =
+      TableEntry::make_unconfirmed(controller, environment.get_wall_time() - 5s).value;
+  submit_order(2, 24h);
+  run_for(10s);
+  EXPECT_EQ(query_answer(), "Not yet");
+  get_pump(1).table.erase(controller);
+  restart_pump(1, /*keeps_snapshot=*/false);
+  run_for(100s);
+  EXPECT_EQ(query_answer(), "Not yet");
+}
+
 TEST_P(LockoutAnswerTest, StepOfTheWallClockDoesNotMakeAControllerSilent) {
   create_farm(1);
   environment.wall_origin += 1h;
