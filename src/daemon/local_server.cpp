@@ -1,6 +1,7 @@
 #include "daemon/local_server.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "client/socket_address.h"
 
@@ -33,10 +34,16 @@ LocalServer::~LocalServer() {
 Result<> LocalServer::start_listening(const fs::path& socket_path) {
   const std::string context = "cannot listen on " + socket_path.native();
   try {
-    FIELDMESH_TRY(add_context(context, bind_socket(socket_path)));
+    FIELDMESH_TRY(add_context(context, remove_stale_socket(socket_path)));
+    // A socket refuses connections between bind() and listen(), so it gets its name afterwards.
+    const fs::path temporary_path = socket_path.parent_path() / fmt::format(".{}.sock", ::getpid());
+    FIELDMESH_TRY(add_context(context, remove_stale_socket(temporary_path)));
+    FIELDMESH_TRY(add_context(context, bind_socket(temporary_path)));
     // Nobody can connect before listen(), so the mode is set in time.
-    fs::permissions(socket_path, fs::perms::owner_read | fs::perms::owner_write);
+    fs::permissions(temporary_path, fs::perms::owner_read | fs::perms::owner_write);
     acceptor_.listen();
+    fs::rename(temporary_path, socket_path);
+    bound_path_ = socket_path;
   } catch (const std::system_error& error) {
     return make_failure("{}: {}", context, error.code().message());
   }
@@ -44,7 +51,7 @@ Result<> LocalServer::start_listening(const fs::path& socket_path) {
   return {};
 }
 
-Result<> LocalServer::bind_socket(const fs::path& socket_path) {
+Result<> LocalServer::remove_stale_socket(const fs::path& socket_path) {
   FIELDMESH_TRY_ASSIGN(const auto address, client::resolve_socket_address(socket_path));
   if (const fs::file_status status = fs::symlink_status(socket_path); fs::exists(status)) {
     if (!fs::is_socket(status)) return make_input_error("the path exists and is not a socket");
@@ -53,6 +60,11 @@ Result<> LocalServer::bind_socket(const fs::path& socket_path) {
     if (error != asio::error::connection_refused) return make_failure("the socket is in use");
     fs::remove(socket_path);
   }
+  return {};
+}
+
+Result<> LocalServer::bind_socket(const fs::path& socket_path) {
+  FIELDMESH_TRY_ASSIGN(const auto address, client::resolve_socket_address(socket_path));
   acceptor_.open();
   acceptor_.bind(address.endpoint);
   bound_path_ = socket_path;

@@ -16,6 +16,7 @@ class LocalServer {
   [[nodiscard]] Result<> start_listening(const std::filesystem::path& socket_path);
 
  private:
+  Result<> remove_stale_socket(const std::filesystem::path& socket_path);
   Result<> bind_socket(const std::filesystem::path& socket_path);
   void accept_connection();
   void add_session(Session::Socket socket);

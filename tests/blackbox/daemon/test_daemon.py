@@ -4,6 +4,7 @@ import re
 import resource
 import shutil
 import signal
+import socket
 import subprocess
 from pathlib import Path
 
@@ -132,6 +133,16 @@ def test_bad_options_are_named(local_mesh, tmp_path):
         assert expected_text in get_start_error(local_mesh, RELAY, **overrides)
     assert not local_mesh.get_data_directory(RELAY).exists()
     assert "file name" in get_start_error(local_mesh, RELAY, socket=tmp_path / ("s" * 120))
+
+
+def test_socket_accepts_connections_as_soon_as_it_exists(local_mesh):
+    injection = ["strace", "-D", "--trace=listen", "--inject=listen:delay_enter=1s"]
+    daemon = local_mesh.start_process(*injection, *local_mesh.get_daemon_command(RELAY))
+    path = local_mesh.get_data_directory(RELAY) / "node.sock"
+    wait_until(lambda: path.exists() or daemon.poll() is not None)
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(str(path))
+    assert [entry for entry in path.parent.iterdir() if entry.is_socket()] == [path]
 
 
 def test_config_file_and_long_socket_path(local_mesh, run_fieldmesh, tmp_path):
