@@ -22,6 +22,15 @@ message. [The safe start](safe-start.md) forbids that. Each now calls `confirm_r
 Without that call, the first script reports a violation and not a failed set-up: five accepted messages do not arrive.
 They are still queued, and arrive after the confirmation.
 
+## An empty pump with a wrong clock does not know that it is new
+
+Two further scripts start a new pump whose clock is before the [date in its identity](bugs/empty-pump-serves-thief.md). Each now calls `confirm_restore` after that start.
+
+| Script | Test in this repository |
+| --- | --- |
+| `prune_with_slow_clock` | `test_prune_keeps_readings_that_a_slow_clock_has_dated` |
+| `retention_deletes_unpublished` | `test_retention_without_the_broker_options_keeps_unpublished_readings` |
+
 ## Valve commands have left the message stream
 
 | Script | Its set-up needed | Instead | Invariant and test |
@@ -40,7 +49,7 @@ request one with SIGUSR1. The third prints the size of a file that does not exis
 | --- | --- |
 | `station_restart_then_broker_crash` | `test_broker_crash_after_a_clean_station_restart_loses_nothing` |
 | `state_stays_online` | `test_state_is_offline_while_the_node_is_down_after_a_power_loss` |
-| `offline_subscriber_stalls_commands` | None measures the stall. `test_offline_subscriber_gets_every_reading_despite_a_broker_crash` checks that the rarer saves lose nothing. |
+| `offline_subscriber_stalls_commands` | None measures the stall. The script now ends before a save, so its pass does not show that the [stall](broker-save-interval.md) is gone. `test_offline_subscriber_gets_every_reading_despite_a_broker_crash` checks that the rarer saves lose nothing. |
 
 ## Failures that were fixed instead
 

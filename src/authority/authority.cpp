@@ -137,7 +137,8 @@ Identity Authority::certify_public_key(const PublicKey& public_key, const Site& 
           .initial_epoch_key = initial_epoch_key_,
           .pump_id = site.pump_id,
           .token_anchor = token_chain_.compute_token(0),
-          .revoked_count_at_issue = site.revoked_count_at_issue};
+          .revoked_count_at_issue = site.revoked_count_at_issue,
+          .issue_day = site.issue_day};
 }
 
 Identity Authority::certify_private_key(const PrivateKey& private_key, const Site& site) const {

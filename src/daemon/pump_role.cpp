@@ -29,13 +29,15 @@ class PumpRole final : public NodeRole {
   PumpRole(const RoleContext& context, Database database, bool is_replaced, FarmRecords records,
            SiteListWatcher site_list, SteadyTime started_at,
            std::optional<std::size_t> max_open_count)
-      : directory_(context.directory),
+      : pump_id_(context.identity.get_id()),
+        directory_(context.directory),
         site_list_(std::move(site_list)),
         store_(std::move(database), wall_clock_),
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
               context.observer),
         commands_(node_, store_, wall_clock_, started_at, max_open_count),
-        restore_(directory_, store_, node_, commands_, is_replaced, std::move(records)) {}
+        restore_(directory_, store_, node_, commands_, is_replaced, context.identity,
+                 std::move(records)) {}
 
   Node& get_node() override { return node_; }
   std::optional<std::string> get_storage_error() const override {
@@ -81,7 +83,7 @@ class PumpRole final : public NodeRole {
     if (method == "controllers") return list_controllers(request);
     if (method == "firmware_progress") return get_firmware_progress(node_, request);
     if (method == "config_show") return show_settings(node_, request);
-    if (method == "config_set") return change_settings(node_, store_, request);
+    if (method == "config_set") return change_settings(pump_id_, node_, store_, request);
     if (method == "heard_devices") check_heard_devices();
     if (auto result = execute_summary_method(SummarizedPump::from_node(node_), method, request))
       return result;
@@ -177,6 +179,7 @@ class PumpRole final : public NodeRole {
     return {{"deleted_count", *deleted_count}};
   }
 
+  NodeId pump_id_;
   DataDirectory& directory_;
   SiteListWatcher site_list_;
   UptimeRecorder uptime_{directory_.get_database_path().parent_path()};

@@ -9,12 +9,14 @@ constexpr std::array<std::string_view, 3> kMarkerTexts{"", "unserved\n", "lost d
 }  // namespace
 
 RestoreHandler::RestoreHandler(DataDirectory& directory, SqlitePumpStore& store, PumpNode& node,
-                               CommandMethods& commands, bool is_replaced, FarmRecords records)
+                               CommandMethods& commands, bool is_replaced, const Identity& identity,
+                               FarmRecords records)
     : directory_(directory),
       store_(store),
       node_(node),
       commands_(commands),
-      command_mark_(directory) {
+      command_mark_(directory),
+      installation_period_(identity, records) {
   node_.set_listed_pumps(records.provisioned_pumps);
   if (const Result<> result = detect_outdated_stores(); !result)
     throw std::runtime_error(result.error().message);
@@ -25,6 +27,7 @@ RestoreHandler::RestoreHandler(DataDirectory& directory, SqlitePumpStore& store,
   load_unconfirmed_marker();
   node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records),
                                           unconfirmed_marker_.value_or(EmptyStart::kNone));
+  node_.get_quarantine().set_recently_issued(installation_period_.contains_start());
   update_unconfirmed_marker();
   if (unconfirmed_marker_) node_.get_quarantine().distrust_stored_controllers();
   if (!is_replacement_pending_) return;
@@ -84,6 +87,8 @@ void RestoreHandler::update_unconfirmed_marker() {
 }
 
 void RestoreHandler::run_timers() {
+  if (Quarantine& quarantine = node_.get_quarantine(); !quarantine.is_confirmed())
+    quarantine.set_recently_issued(installation_period_.contains_start());
   update_unconfirmed_marker();
   if (is_replacement_pending_ && is_replacement_committed()) {
     // After a failure, the next start handles the restore again.

@@ -5,6 +5,7 @@
 
 #include "daemon/command_methods.h"
 #include "daemon/database_origin.h"
+#include "daemon/farm_records.h"
 
 namespace fieldmesh::daemon {
 
@@ -13,7 +14,8 @@ class RestoreHandler {
   /// `is_replaced` is the result of detect_database_replacement(). Call it before the node's first
   /// timer. Throws std::runtime_error if a restore cannot be recorded.
   RestoreHandler(DataDirectory& directory, SqlitePumpStore& store, PumpNode& node,
-                 CommandMethods& commands, bool is_replaced, FarmRecords records);
+                 CommandMethods& commands, bool is_replaced, const Identity& identity,
+                 FarmRecords records);
 
   /// True if this run has started from a restored directory or a replaced database.
   bool has_detected_restore() const { return has_detected_restore_; }
@@ -39,6 +41,7 @@ class RestoreHandler {
   PumpNode& node_;
   CommandMethods& commands_;
   CommandMarkFile command_mark_;
+  InstallationPeriod installation_period_;
   /// The database is replaced, and what follows from that is not committed yet.
   bool is_replacement_pending_ = false;
   bool has_detected_restore_ = false;

@@ -52,12 +52,14 @@ Json show_settings(PumpNode& node, Request& request) {
   return encode_settings_statuses(node, ids);
 }
 
-Json change_settings(PumpNode& node, const SqlitePumpStore& store, Request& request) {
+Json change_settings(NodeId pump_id, PumpNode& node, const SqlitePumpStore& store,
+                     Request& request) {
   const std::vector<NodeId> ids = take_controller_ids(request);
   const auto changes = parse_setting_changes(request.take_required<std::string>("settings"));
   request.reject_unknown_fields();
   if (!changes) throw RequestFailure(kBadRequest, changes.error().message);
   std::set<NodeId> own_ids(ids.begin(), ids.end());
+  if (own_ids.contains(pump_id)) throw RequestFailure(SendError::kInvalidDestination);
   std::erase_if(own_ids, [&node](NodeId id) { return find_refusal(node, id).has_value(); });
 
   const std::size_t uncertain_count = store.get_uncertain_batch_count();

@@ -8,6 +8,7 @@ namespace fieldmesh::daemon {
 
 /// A pump's methods `config_show` and `config_set`.
 Json show_settings(PumpNode& node, Request& request);
-Json change_settings(PumpNode& node, const SqlitePumpStore& store, Request& request);
+Json change_settings(NodeId pump_id, PumpNode& node, const SqlitePumpStore& store,
+                     Request& request);
 
 }  // namespace fieldmesh::daemon

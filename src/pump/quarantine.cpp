@@ -30,13 +30,21 @@ void Quarantine::start_quarantine(bool is_restored, FarmRecords records, EmptySt
       has_started_empty_ ? std::max(empty_start, EmptyStart::kUnserved) : EmptyStart::kNone;
   started_at_ = poll_at_ = context_.clock.get_time();
   is_confirmed_ = false;
-  has_lost_disk_ = empty_start_ == EmptyStart::kLostDisk;
+  is_issue_expired_ = false;
   excluded_id_ = kNoNode;
   digest_.reset();
   refresh_state();
   is_active_ =
-      is_restored || is_outdated_ || has_lost_disk_ ||
+      is_restored || is_outdated_ || has_lost_disk() ||
       (!has_started_empty_ && (!electorate_.empty() || context_.revocations.is_missing_orders()));
+  publish_confirmation();
+}
+
+void Quarantine::set_recently_issued(bool is_recent) {
+  if (is_confirmed_ || empty_start_ == EmptyStart::kNone || is_issue_expired_ != is_recent) return;
+  is_issue_expired_ = !is_recent;
+  is_active_ = true;  // The next poll ends the wait of a recently issued pump.
+  poll_at_ = {};
   publish_confirmation();
 }
 
@@ -76,7 +84,7 @@ void Quarantine::handle_lost_disk(NodeId id) {
   }
   // Without a site list, `id` may be the farm's only controller.
   if (electorate_.empty() && excluded_id_ == kNoNode) return;
-  is_active_ = has_lost_disk_ = true;
+  is_active_ = true;
   empty_start_ = EmptyStart::kLostDisk;
   poll_at_ = {};
   publish_confirmation();
@@ -133,9 +141,6 @@ void Quarantine::refresh_state() {
   is_outdated_ = lacks_known_revocation();
   witness_ids_.clear();
   select_electorate();
-  // A spare has no electorate until it has the order that moves controllers to it.
-  if (has_started_empty_ && records_.is_expired && !electorate_.empty())
-    is_active_ = has_lost_disk_ = true;
   solicited_id_ = kNoNode;
   solicitation_round_count_ = 0;
   solicit_at_ = started_at_ + kFirstSolicitationDelay;
@@ -190,7 +195,7 @@ std::size_t Quarantine::count_votes() const {
 }
 
 std::size_t Quarantine::get_required_count() const {
-  if (electorate_.empty()) return is_active_ ? 1 : kWitnessQuorum;
+  if (electorate_.empty()) return is_active_ && !is_issue_expired_ ? 1 : kWitnessQuorum;
   return std::min(kWitnessQuorum, electorate_.size() / 2 + 1);
 }
 
@@ -219,7 +224,7 @@ void Quarantine::evaluate_witnesses() {
   const bool awaits_order = context_.revocations.has_lost_orders() ||
                             (is_outdated_ && (is_restored_ || has_started_empty_));
   // The pump may be part of a new farm, in which most controllers are not installed yet.
-  if (has_started_empty_ && !has_lost_disk_ && !awaits_order) is_active_ = false;
+  if (has_started_empty_ && !has_lost_disk() && !awaits_order) is_active_ = false;
   const bool has_quorum = count_votes() >= get_required_count() ||
                           witness_ids_.size() >= kWitnessQuorum || has_pump_witness();
   if (awaits_order || !has_quorum || (is_restored_ && !has_restore_quorum()))
@@ -228,7 +233,6 @@ void Quarantine::evaluate_witnesses() {
   // The pump continues where its first boot stopped.
   is_active_ = false;
   has_started_empty_ = true;
-  records_.is_expired = false;
   select_electorate();
   poll_at_ = {};
   publish_confirmation();

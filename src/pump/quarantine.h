@@ -6,6 +6,7 @@
 // to hold. A witness has authenticated the pump's current state under a key of this boot.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <list>
 #include <map>
@@ -26,8 +27,8 @@ struct FarmRecords {
   std::map<NodeId, NodeId> provisioned_pumps;
   /// A spare may have been switched on once, and be in storage again.
   std::set<NodeId> spare_ids;
-  /// The list is too old to show that the farm is new, or that it has every revocation.
-  bool is_expired = false;
+  /// 1970 if the list has no date, and empty if there is no list.
+  std::optional<std::chrono::sys_days> written_on;
 };
 
 struct QuarantineStatus {
@@ -80,6 +81,10 @@ class Quarantine {
   /// An earlier boot has started empty, and none has confirmed its state since. So the controllers
   /// in the store may all be thieves: their majority ends the wait, but confirms nothing.
   void distrust_stored_controllers() { distrusts_store_ = true; }
+  /// `is_recent` says whether the identity and the site list are recent enough to show that the
+  /// farm is new. Otherwise a pump that has started empty waits for witnesses. It has no effect
+  /// once the pump has served a controller.
+  void set_recently_issued(bool is_recent);
   EmptyStart get_empty_start() const { return empty_start_; }
   /// Confirms the state, also on the operator's word.
   void end_quarantine();
@@ -115,6 +120,9 @@ class Quarantine {
   /// Sets `electorate_` and `is_electorate_moved_`.
   void select_electorate();
   bool lacks_known_revocation() const;
+  /// True if the pump has started empty, and a controller or the age of its files shows that the
+  /// farm is not new.
+  bool has_lost_disk() const { return empty_start_ == EmptyStart::kLostDisk || is_issue_expired_; }
   bool has_pump_witness() const;
   /// The witnesses that count towards get_required_count().
   std::size_t count_votes() const;
@@ -132,9 +140,7 @@ class Quarantine {
   bool is_confirmed_ = true;
   bool is_restored_ = false;
   bool has_started_empty_ = false;
-  /// It has started empty, and a controller or the age of the site list shows that the farm is not
-  /// new.
-  bool has_lost_disk_ = false;
+  bool is_issue_expired_ = false;
   bool distrusts_store_ = false;
   EmptyStart empty_start_ = EmptyStart::kNone;
   /// A temporarily assigned controller that has shown the loss of the disk. Its own pump can

@@ -14,17 +14,20 @@ constexpr std::size_t kIdentityBytes = 1 + sizeof(OrderToken::Value) + kCommonFi
 /// Version 3 has Identity::revoked_count_at_issue before the anchor. It is used unless that is 0.
 constexpr std::uint8_t kCountingIdentityVersion = 3;
 constexpr std::size_t kCountingIdentityBytes = kIdentityBytes + 2;
-/// Version 4 has Identity::standbys after that count. It is used unless there are none.
-constexpr std::uint8_t kStandbyIdentityVersion = 4;
-static_assert(kCountingIdentityBytes + 3 * kMaxStandbyCount == kMaxIdentityBytes);
+/// Version 4 has Identity::issue_day and Identity::standbys after that count. It is used if either
+/// is set.
+constexpr std::uint8_t kExtendedIdentityVersion = 4;
+static_assert(kCountingIdentityBytes + 2 + 3 * kMaxStandbyCount == kMaxIdentityBytes);
 
 }  // namespace
 
 ByteBuffer<kMaxIdentityBytes> encode_identity(const Identity& identity) {
   ByteBuffer<kMaxIdentityBytes> payload;
-  if (identity.token_anchor && !identity.standbys.empty()) {
+  if (identity.token_anchor && (identity.issue_day != 0 || !identity.standbys.empty())) {
     Writer writer(payload);
-    writer.write_u8(kStandbyIdentityVersion).write_u16(identity.revoked_count_at_issue);
+    writer.write_u8(kExtendedIdentityVersion)
+        .write_u16(identity.revoked_count_at_issue)
+        .write_u16(identity.issue_day);
     for (std::size_t index = 0; index < kMaxStandbyCount; ++index)
       writer.write_node_id(index < identity.standbys.size() ? identity.standbys[index] : kNoNode);
     writer.write_bytes(identity.token_anchor->value);
@@ -48,13 +51,14 @@ ByteBuffer<kMaxIdentityBytes> encode_identity(const Identity& identity) {
 std::optional<Identity> decode_identity(ByteView payload) {
   Reader reader(payload);
   std::optional<OrderToken> token_anchor;
-  const bool has_standbys =
-      payload.size() == kMaxIdentityBytes && reader.read_u8() == kStandbyIdentityVersion;
-  const bool has_count = has_standbys || (payload.size() == kCountingIdentityBytes &&
-                                          reader.read_u8() == kCountingIdentityVersion);
+  const bool is_extended =
+      payload.size() == kMaxIdentityBytes && reader.read_u8() == kExtendedIdentityVersion;
+  const bool has_count = is_extended || (payload.size() == kCountingIdentityBytes &&
+                                         reader.read_u8() == kCountingIdentityVersion);
   const std::uint16_t revoked_count = has_count ? reader.read_u16() : 0;
+  const std::uint16_t issue_day = is_extended ? reader.read_u16() : 0;
   Standbys standbys;
-  for (std::size_t index = 0; has_standbys && index < kMaxStandbyCount; ++index) {
+  for (std::size_t index = 0; is_extended && index < kMaxStandbyCount; ++index) {
     if (const NodeId id = reader.read_node_id(); id != kNoNode) standbys.push_back(id);
   }
   if (has_count || (payload.size() == kIdentityBytes && reader.read_u8() == kIdentityVersion)) {
@@ -70,6 +74,7 @@ std::optional<Identity> decode_identity(ByteView payload) {
                   .pump_id = reader.read_node_id(),
                   .token_anchor = token_anchor,
                   .revoked_count_at_issue = revoked_count,
+                  .issue_day = issue_day,
                   .standbys = standbys};
 }
 

@@ -21,6 +21,8 @@ struct Identity {
   std::optional<OrderToken> token_anchor;
   /// Pumps only: the number of ids that the authority had revoked when it wrote this identity.
   std::uint16_t revoked_count_at_issue = 0;
+  /// Pumps only: the UTC date on which that number was taken, in days since 1970, or 0 if unknown.
+  std::uint16_t issue_day = 0;
   /// Controllers only: those of `pump_id`, until an assignment table names others.
   Standbys standbys;
 
@@ -28,7 +30,7 @@ struct Identity {
   bool is_pump() const { return certificate.role == Role::kPump; }
 };
 
-inline constexpr std::size_t kMaxIdentityBytes = 203;
+inline constexpr std::size_t kMaxIdentityBytes = 205;
 
 /// The payload of an identity file; see docs/credentials.md.
 ByteBuffer<kMaxIdentityBytes> encode_identity(const Identity& identity);

@@ -37,7 +37,8 @@ Result<> NodeGroup::provision_nodes(const harness::ScenarioRun& run,
   disable_address_randomization();  // A scenario's keys follow from its seed.
   FIELDMESH_TRY(directory.create_directories());
   for (const NodeIndex node : nodes) {
-    const Identity identity = run.issue_identity(node);
+    Identity identity = run.issue_identity(node);
+    if (identity.is_pump()) identity.issue_day = to_issue_day(std::chrono::system_clock::now());
     FIELDMESH_TRY(directory.write_identity(identity));
     const harness::PastRevocations& past = run.get_past_revocations();
     if (past.get_epoch() == 0) continue;

@@ -106,6 +106,14 @@ def test_bad_input_changes_nothing(station, run_on_node, settings, status, messa
     assert show_settings(run_on_node) == ("applied", {}, {})
 
 
+def test_local_socket_refuses_settings_for_the_pump_itself(station, run_on_node):
+    station.deliver_readings(b"first contact")
+    pump = station.mesh.connect_client(PUMP)
+    pump.write_request("config_set", controllers=f"{RELAY},{PUMP}", settings="wet=1")
+    assert pump.read_object()["error"]["code"] == "invalid_destination"
+    assert show_settings(run_on_node) == ("applied", {}, {})
+
+
 def test_field_device_follows_the_reading_interval(local_mesh, run_on_node, device):
     device.process.terminate()
     device.process.wait()

@@ -1,13 +1,17 @@
 """A pump whose disk predates a revocation uses every other record of it."""
 
 import base64
+import hashlib
 import json
 import os
 import shutil
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 
 import pytest
+from conftest import REPOSITORY_ROOT
 from support.local_mesh import LEAF, PUMP, RELAY, ROSTER, THIEF, wait_until
+
+DAY_S = 86_400
 
 
 @pytest.fixture
@@ -99,7 +103,7 @@ def test_pump_on_an_image_serves_no_thief_but_closes_its_valve(station, run_on_n
     assert "unconfirmed" not in run_on_node(PUMP, "status").stdout
 
 
-def test_empty_pump_without_a_site_list_serves_but_confirms_nothing(local_mesh, run_on_node):
+def test_new_pump_without_a_site_list_serves_but_confirms_nothing(local_mesh, run_on_node):
     """It has the files and frames of a new farm with one controller."""
     local_mesh.start_nodes(PUMP, RELAY)
     run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
@@ -190,6 +194,101 @@ def test_new_site_list_lets_a_waiting_pump_serve_its_first_controller(local_mesh
     local_mesh.start_nodes(RELAY)
     run_on_node(RELAY, "send", "first", "--wait", "--timeout=90")
     assert pump.read_inbox() == [b"first"]
+
+
+def set_clock_offset(mesh, offset_days):
+    """Returns an environment whose wall clock follows this and each later call."""
+    path = mesh.directory / "clock_offset"
+    path.with_suffix(".new").write_text(f"{offset_days * DAY_S:+}\n")
+    path.with_suffix(".new").replace(path)
+    return os.environ | {
+        "LD_PRELOAD": str(REPOSITORY_ROOT / "build/release/test_bin/libclock_offset.so"),
+        "FIELDMESH_CLOCK_OFFSET_FILE": str(path),
+        "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
+    }
+
+
+def start_pump_at_offset(mesh, offset_days, **options):
+    command = mesh.get_daemon_command(PUMP, **options)
+    mesh.nodes[PUMP] = mesh.start_process(*command, env=set_clock_offset(mesh, offset_days))
+    return mesh.connect_client(PUMP)
+
+
+def write_undated_identity(mesh):
+    """Returns the pump's identity in version 2, as 0.2.0 and 0.3.0 wrote it."""
+    prefix, _, text = (mesh.network / f"identities/{PUMP}.identity").read_text().partition(":")
+    envelope = base64.b64decode(text)
+    assert envelope[1] == 4
+    payload = b"\x02" + envelope[12:-4]
+    checksum = hashlib.blake2b(b"fieldmesh credential checksum:" + payload, digest_size=32)
+    path = mesh.directory / "undated.identity"
+    encoded = base64.b64encode(envelope[:1] + payload + checksum.digest()[:4]).decode()
+    path.touch(mode=0o600)
+    path.write_text(f"{prefix}:{encoded}\n")
+    return path
+
+
+@pytest.mark.parametrize("age_days", [8, -3, None])
+def test_empty_pump_with_an_old_identity_and_no_site_list_refuses_a_thief(
+    local_mesh, run_on_node, age_days
+):
+    """A negative age is a clock that has been reset."""
+    give_order_to_relay(local_mesh, run_on_node)
+    options = {} if age_days else {"identity": write_undated_identity(local_mesh)}
+    local_mesh.start_nodes(THIEF)
+    for _ in range(2):
+        pump = start_pump_at_offset(local_mesh, age_days or 0, **options)
+        wait_until(lambda: local_mesh.get_status(PUMP)["witness_count"] == 1)
+        pump.send_message(b"command", THIEF)
+        run_on_node(THIEF, "send", "stolen", "--wait", "--timeout=4", expected_status=1)
+        assert "1 of 8; revocations unconfirmed" in run_on_node(PUMP, "status").stdout
+        local_mesh.stop_node(PUMP)
+
+    pump = start_pump_at_offset(local_mesh, age_days or 0, **options)
+    local_mesh.start_nodes(RELAY)
+    wait_until(lambda: local_mesh.get_status(PUMP)["revoked_count"] == 1)
+    run_on_node(PUMP, "confirm-restore")
+    run_on_node(RELAY, "send", "honest", "--wait", "--timeout=90")
+    assert pump.read_inbox() == [b"honest"]
+    assert local_mesh.connect_client(THIEF).read_inbox() == []
+
+
+def test_export_does_not_make_an_old_pump_new(local_mesh, run_fieldmesh, run_on_node, tmp_path):
+    """The operator replaces the lost files a month later. The thief has no earlier session."""
+    shutil.copytree(local_mesh.network / "own", tmp_path / "own")
+    environment = set_clock_offset(local_mesh, 30)
+    environment["FIELDMESH_PASSPHRASE"] = "passphrase of the test network"
+    for command in (
+        f"authority withdraw {THIEF}",  # The site list must lack the revocation.
+        f"provision {local_mesh.network / 'roster.csv'} --output=later",
+    ):
+        run_fieldmesh(*command.split(), "--authority=own", cwd=tmp_path, env=environment)
+    identity = tmp_path / f"later/{PUMP}.identity"
+    assert identity.read_text() == (local_mesh.network / "identities" / identity.name).read_text()
+    issued_on = json.loads(run_fieldmesh("inspect", identity, "--json").stdout)["issued_on"]
+    assert 0 <= (datetime.now(UTC).date() - date.fromisoformat(issued_on)).days <= 1
+
+    give_order_to_relay(local_mesh, run_on_node)
+    site_list = tmp_path / "later/sites.json"
+    pump = start_pump_at_offset(local_mesh, 30, identity=identity, sites=site_list)
+    expect_only_honest_readings(local_mesh, run_on_node, pump, (RELAY, LEAF))
+
+
+def test_correction_of_the_clock_decides_until_a_controller_is_served(local_mesh, run_on_node):
+    pump = start_pump_at_offset(local_mesh, 6)
+    assert not local_mesh.get_status(PUMP)["quarantined"]
+    for offset_days, is_quarantined in ((30, True), (0, False)):
+        set_clock_offset(local_mesh, offset_days)
+        wait_until(lambda: local_mesh.get_status(PUMP)["quarantined"] == is_quarantined)
+
+    local_mesh.start_nodes(RELAY)
+    run_on_node(RELAY, "send", "first", "--wait", "--timeout=90")
+    set_clock_offset(local_mesh, 30)
+    run_on_node(RELAY, "send", "second", "--wait", "--timeout=90")
+    local_mesh.stop_node(PUMP)
+    pump = start_pump_at_offset(local_mesh, 30)
+    run_on_node(RELAY, "send", "third", "--wait", "--timeout=90")
+    assert pump.read_inbox() == [b"first", b"second", b"third"]
 
 
 def test_new_pump_waits_for_the_revocations_before_its_issue(
