@@ -8,10 +8,8 @@ import shutil
 from datetime import UTC, date, datetime, timedelta
 
 import pytest
-from conftest import REPOSITORY_ROOT
 from support.local_mesh import LEAF, PUMP, RELAY, ROSTER, THIEF, wait_until
-
-DAY_S = 86_400
+from support.wall_clock import DAY_S, set_clock_offset
 
 
 @pytest.fixture
@@ -196,21 +194,10 @@ def test_new_site_list_lets_a_waiting_pump_serve_its_first_controller(local_mesh
     assert pump.read_inbox() == [b"first"]
 
 
-def set_clock_offset(mesh, offset_days):
-    """Returns an environment whose wall clock follows this and each later call."""
-    path = mesh.directory / "clock_offset"
-    path.with_suffix(".new").write_text(f"{offset_days * DAY_S:+}\n")
-    path.with_suffix(".new").replace(path)
-    return os.environ | {
-        "LD_PRELOAD": str(REPOSITORY_ROOT / "build/release/test_bin/libclock_offset.so"),
-        "FIELDMESH_CLOCK_OFFSET_FILE": str(path),
-        "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
-    }
-
-
 def start_pump_at_offset(mesh, offset_days, **options):
     command = mesh.get_daemon_command(PUMP, **options)
-    mesh.nodes[PUMP] = mesh.start_process(*command, env=set_clock_offset(mesh, offset_days))
+    environment = os.environ | set_clock_offset(mesh, offset_days * DAY_S)
+    mesh.nodes[PUMP] = mesh.start_process(*command, env=environment)
     return mesh.connect_client(PUMP)
 
 
@@ -256,7 +243,7 @@ def test_empty_pump_with_an_old_identity_and_no_site_list_refuses_a_thief(
 def test_export_does_not_make_an_old_pump_new(local_mesh, run_fieldmesh, run_on_node, tmp_path):
     """The operator replaces the lost files a month later. The thief has no earlier session."""
     shutil.copytree(local_mesh.network / "own", tmp_path / "own")
-    environment = set_clock_offset(local_mesh, 30)
+    environment = os.environ | set_clock_offset(local_mesh, 30 * DAY_S)
     environment["FIELDMESH_PASSPHRASE"] = "passphrase of the test network"
     for command in (
         f"authority withdraw {THIEF}",  # The site list must lack the revocation.
@@ -278,12 +265,12 @@ def test_correction_of_the_clock_decides_until_a_controller_is_served(local_mesh
     pump = start_pump_at_offset(local_mesh, 6)
     assert not local_mesh.get_status(PUMP)["quarantined"]
     for offset_days, is_quarantined in ((30, True), (0, False)):
-        set_clock_offset(local_mesh, offset_days)
+        set_clock_offset(local_mesh, offset_days * DAY_S)
         wait_until(lambda: local_mesh.get_status(PUMP)["quarantined"] == is_quarantined)
 
     local_mesh.start_nodes(RELAY)
     run_on_node(RELAY, "send", "first", "--wait", "--timeout=90")
-    set_clock_offset(local_mesh, 30)
+    set_clock_offset(local_mesh, 30 * DAY_S)
     run_on_node(RELAY, "send", "second", "--wait", "--timeout=90")
     local_mesh.stop_node(PUMP)
     pump = start_pump_at_offset(local_mesh, 30)
