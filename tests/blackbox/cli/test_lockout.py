@@ -94,7 +94,7 @@ def test_order_excludes_while_the_pump_cannot_store_it(station, local_mesh, run_
 
 def restore_pump(station, backup_directory):
     station.mesh.stop_node(PUMP)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     shutil.copytree(backup_directory, station.directory)
     station.mesh.start_nodes(PUMP)
 

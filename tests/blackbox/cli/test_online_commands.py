@@ -7,7 +7,16 @@ import subprocess
 import time
 
 import pytest
-from support.local_mesh import LEAF, NODE_IDS, PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
+from support.local_mesh import (
+    LEAF,
+    NODE_IDS,
+    PUMP,
+    RELAY,
+    THIEF,
+    TIMEOUT_S,
+    pause_process,
+    wait_until,
+)
 
 
 def read_if_stable(flash_path):
@@ -134,7 +143,7 @@ def test_wait_times_out_and_leaves_the_message_queued(local_mesh, run_on_node):
 def test_stopped_or_paused_node_is_reported(local_mesh, run_on_node):
     assert "fieldmeshd is running" in run_on_node(RELAY, "status", expected_status=1).stderr
     local_mesh.start_nodes(RELAY)
-    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[RELAY])
     result = run_on_node(RELAY, "status", "--timeout=0.2", expected_status=1)
     local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)
     assert "timed out" in result.stderr

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from conftest import REPOSITORY_ROOT
-from support.local_mesh import LEAF, PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
+from support.local_mesh import LEAF, PUMP, RELAY, THIEF, TIMEOUT_S, pause_process, wait_until
 
 
 class FieldDevice:
@@ -120,7 +120,7 @@ def test_expired_open_has_no_effect_and_blocks_nothing(device, local_mesh, run_o
 
 
 def test_queued_open_expires_when_the_pump_restarts(device, local_mesh, run_on_node):
-    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[RELAY])
     run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--expiry=1h")
     local_mesh.stop_node(PUMP)
     local_mesh.start_nodes(PUMP)
@@ -152,7 +152,7 @@ def test_revoked_controller_closes_its_valve(local_mesh, run_on_node):
 
 def test_actuator_turns_off_when_the_daemon_hangs_or_dies(device, local_mesh, run_on_node):
     open_valve(run_on_node, device, "1h")
-    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[RELAY])
     device.wait_for_position(is_open=False)
     local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)
     device.wait_for_position(is_open=True)
@@ -212,12 +212,12 @@ def test_restored_backup_closes_the_valve_whose_close_it_lacks(
     local_mesh.start_nodes(THIEF)
     station.deliver_readings(b"first contact")
     run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--wait")
-    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[RELAY])
     local_mesh.medium.kill()
     station.run_command("backup", tmp_path / "backup")
     run_on_node(PUMP, "valve", "close", RELAY)
     local_mesh.stop_node(PUMP)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     shutil.copytree(tmp_path / "backup", station.directory)
     local_mesh.start_medium()
     local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)

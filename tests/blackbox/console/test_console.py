@@ -7,7 +7,7 @@ from selenium.webdriver import ActionChains
 from selenium.webdriver.common.keys import Keys
 from support import console_page
 from support.console_page import MARKUP, get_row_selector, is_valve_open, open_console, submit_order
-from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
+from support.local_mesh import LEAF, PUMP, RELAY, THIEF, pause_process, wait_until
 
 browser = console_page.browser
 
@@ -105,7 +105,7 @@ def test_command_for_a_stopped_controller_is_shown_as_queued(browser, station, l
 
 def test_paused_or_stopped_station_is_reported(browser, station):
     open_console(browser, station)
-    station.process.send_signal(signal.SIGSTOP)
+    pause_process(station.process)
     browser.wait_for_text("#connection-error", "the station is unreachable")
     station.process.send_signal(signal.SIGCONT)
     wait_until(lambda: not browser.get_texts("#connection-error"))

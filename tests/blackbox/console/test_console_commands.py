@@ -11,7 +11,7 @@ from unicodedata import normalize
 import pytest
 from support import console_page
 from support.console_page import get_row_selector, is_valve_open, open_console
-from support.local_mesh import LEAF, PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
+from support.local_mesh import LEAF, PUMP, RELAY, THIEF, TIMEOUT_S, pause_process, wait_until
 
 browser = console_page.browser
 
@@ -259,7 +259,7 @@ def test_open_that_waits_for_a_close_is_not_sent_after_a_second_close(console, s
 
 
 def test_close_follows_an_open_across_a_station_pause(console, station):
-    station.process.send_signal(signal.SIGSTOP)
+    pause_process(station.process)
     click_command(console, "#open-block")
     click_command(console, "#close-block")
     station.process.send_signal(signal.SIGCONT)
@@ -279,7 +279,7 @@ def test_delay_of_an_open_counts_towards_its_expiry(console, station):
 
 
 def test_open_works_after_the_clock_of_the_pump_was_set_back(console, station):
-    station.process.send_signal(signal.SIGSTOP)
+    pause_process(station.process)
     console.driver.execute_async_script(
         """import("./valve_commands.js").then((module) => {
              module.recordStationTime(Date.now() * 1000 - 3600e6);
@@ -323,7 +323,7 @@ def test_failed_close_of_all_replaces_the_success_and_stays_in_view(console, sta
 
 
 def test_pending_command_does_not_disable_a_close(console, station):
-    station.process.send_signal(signal.SIGSTOP)
+    pause_process(station.process)
     console.click_element("#open-valve")
     console.click_element(get_row_selector(LEAF))
     console.click_element("#close-valve")

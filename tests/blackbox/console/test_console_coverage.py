@@ -1,6 +1,5 @@
 """The console's coverage and its notice of a lost disk."""
 
-import shutil
 
 from support import console_page
 from support.console_page import MARKUP, get_row_selector, open_console
@@ -13,7 +12,7 @@ def test_lost_disk_is_detailed_by_site(browser, station, local_mesh):
     station.update_site(RELAY, site=MARKUP)
     station.deliver_readings(b"1", b"2", b"3")
     local_mesh.stop_node(PUMP)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     local_mesh.start_nodes(PUMP)
     pump = local_mesh.connect_client(PUMP)
     wait_until(lambda: len(pump.read_inbox()) == 3)

@@ -7,7 +7,7 @@ from cli import test_group_coverage
 from cli.test_group_coverage import FOREIGN, OTHER_PUMP, OWN, SPARE
 from support import console_page
 from support.console_page import get_row_selector, open_console, submit_order
-from support.local_mesh import PUMP
+from support.local_mesh import PUMP, pause_process
 
 browser = console_page.browser
 provisioned_network = test_group_coverage.provisioned_network
@@ -32,7 +32,7 @@ def test_result_is_shown_only_with_its_order(browser, station, run_fieldmesh):
     open_console(browser, station)
     browser.click_element("#show-order-dialog")
     browser.enter_text("#order-text", first_order)
-    station.process.send_signal(signal.SIGSTOP)
+    pause_process(station.process)
     browser.click_element("#submit-order")
     browser.click_element("#close-order-dialog")
     browser.click_element("#show-order-dialog")

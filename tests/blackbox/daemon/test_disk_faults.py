@@ -153,7 +153,7 @@ def test_message_of_a_restored_pump_may_have_arrived(local_mesh, station, run_on
     message_id = local_mesh.connect_client(PUMP).send_message(b"queued", THIEF)
     station.run_command("backup", tmp_path / "backup")
     local_mesh.stop_node(PUMP)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     shutil.copytree(tmp_path / "backup", station.directory)
     local_mesh.start_nodes(PUMP)
     local_mesh.connect_client(PUMP).call_method("confirm_restore")

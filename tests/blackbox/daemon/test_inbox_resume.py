@@ -4,7 +4,7 @@ import signal
 import subprocess
 
 import pytest
-from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
+from support.local_mesh import PUMP, RELAY, TIMEOUT_S, pause_process, wait_until
 
 PAYLOADS = [b"%200d" % index for index in range(250)]
 
@@ -147,7 +147,7 @@ def test_listing_times_out_if_the_daemon_is_paused(station, local_mesh):
         local_mesh, "--timeout=5", "-s", station.directory, stdout=subprocess.PIPE
     )
     assert listing.stdout.readline()
-    local_mesh.nodes[PUMP].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[PUMP])
     try:
         _, errors = listing.communicate(timeout=TIMEOUT_S)
     finally:

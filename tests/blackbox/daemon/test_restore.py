@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from support.local_mesh import PUMP, RELAY, THIEF, wait_until
+from support.local_mesh import PUMP, RELAY, THIEF, pause_process, wait_until
 
 SOCKET_PATTERN = shutil.ignore_patterns("node.sock")
 
@@ -27,7 +27,7 @@ def restore_changed_files(copy, directory):
 def test_restore_in_place_is_quarantined(local_mesh, station, run_on_node, tmp_path, later_event):
     """After a kill, the files are those of an image, which only looks like a restart."""
     station.deliver_readings(b"first")
-    local_mesh.nodes[PUMP].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[PUMP])
     shutil.copytree(station.directory, tmp_path / "copy", ignore=SOCKET_PATTERN)
     local_mesh.nodes[PUMP].send_signal(signal.SIGCONT)
     if later_event == "restart":
@@ -83,7 +83,7 @@ def test_backup_has_the_orders_but_no_key_and_no_current_site_list(
     assert sum(image[offset] != 0xFF for offset in range(0, len(image), 4096)) == 1
     assert not (backup / "sites.json").exists()
     assert filecmp.cmp(backup / "sites.backup.json", station.site_list_path)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     shutil.copytree(backup, station.directory)
     local_mesh.start_nodes(PUMP)
     assert local_mesh.get_status(PUMP)["restored"]
@@ -98,7 +98,7 @@ def test_export_uses_the_site_list_of_a_backup_until_a_pump_starts_on_it(
     station.deliver_readings(b"moisture")
     station.run_command("backup", tmp_path / "backup")
     local_mesh.stop_node(PUMP)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     shutil.copytree(tmp_path / "backup", station.directory)
     assert "Orchard" in station.run_command("export", "--site", "Orchard").stdout
     local_mesh.start_nodes(PUMP)
@@ -109,7 +109,7 @@ def test_export_uses_the_site_list_of_a_backup_until_a_pump_starts_on_it(
 def test_station_that_starts_before_the_restored_node_has_tokens(local_mesh, station, tmp_path):
     station.run_command("backup", tmp_path / "backup")
     local_mesh.stop_node(PUMP)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     shutil.copytree(tmp_path / "backup", station.directory)
     station.start_server()
     local_mesh.start_nodes(PUMP)

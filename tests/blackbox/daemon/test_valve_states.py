@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from support.local_mesh import PUMP, RELAY, wait_until
+from support.local_mesh import PUMP, RELAY, pause_process, wait_until
 
 
 def get_command(pump, command):
@@ -94,7 +94,7 @@ def test_open_from_before_a_boot_is_cancelled_on_any_disk(local_mesh, tmp_path, 
     shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock"))
     assert await_outcome(pump, send_open(pump))["state"] == "applied"
 
-    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[RELAY])
     command = send_open(pump)
     local_mesh.stop_node(RELAY)
     restore_backup(tmp_path / "backup", directory)
@@ -116,7 +116,7 @@ def test_open_with_a_version_runs_once_across_a_lost_pump_disk(local_mesh):
     pump.write_request("valve_open", controller=RELAY, duration_s=3600, if_version=version)
     assert pump.read_object()["error"]["code"] == "version_conflict"
 
-    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[RELAY])
     local_mesh.stop_node(PUMP)
     shutil.rmtree(local_mesh.get_data_directory(PUMP))
     local_mesh.start_nodes(PUMP)
@@ -168,14 +168,14 @@ def test_open_in_a_database_copy_from_before_the_first_contact_gets_a_late_outco
 ):
     local_mesh.start_nodes(RELAY)
     wait_until(lambda: local_mesh.get_status(RELAY)["uptime_s"] > 1)
-    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[RELAY])
     local_mesh.start_nodes(PUMP)
     command = send_open(local_mesh.connect_client(PUMP))
     directory = local_mesh.get_data_directory(PUMP)
     shutil.copytree(directory, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock"))
     local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)
     assert await_outcome(local_mesh.connect_client(PUMP), command)["state"] == "applied"
-    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[RELAY])
     local_mesh.stop_node(PUMP)
     for path in (tmp_path / "copy").glob("station.db*"):
         shutil.copy(path, directory)

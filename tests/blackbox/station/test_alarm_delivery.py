@@ -1,12 +1,11 @@
 """Alarms on MQTT, on the command line and through --alarm-command, and scheduled backups."""
 
 import json
-import shutil
 import signal
 import subprocess
 
 from support import mqtt_broker
-from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
+from support.local_mesh import PUMP, RELAY, TIMEOUT_S, pause_process, wait_until
 from support.wall_clock import FakeClock
 
 broker = mqtt_broker.broker
@@ -38,7 +37,7 @@ def test_overdue_valve_reaches_every_channel(station, broker, run_fieldmesh, run
     broker.start_bridge(option)
     assert "valve_overdue" not in read_retained_alarms(broker)
     run_on_node(PUMP, "valve", "open", RELAY, "--duration=3s", "--wait")
-    station.mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(station.mesh.nodes[RELAY])
     assert SITE_NAME in wait_until(lambda: read_retained_alarms(broker).get("valve_overdue"))
     assert "exit status is 1" in wait_until(
         lambda: station.get_alarms().get("alarm_command_failed"))
@@ -92,7 +91,7 @@ def test_last_backup_before_a_lost_disk_is_kept(station, tmp_path):
     last = list_backups(tmp_path)[-1]
     station.mesh.stop_node(PUMP)
     station.mesh.stop_node(RELAY)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     station.mesh.start_nodes(PUMP)
     station.start_server(*options)
     wait_until(last.with_name(f"{last.name}-before-loss").exists)

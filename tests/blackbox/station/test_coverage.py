@@ -8,7 +8,7 @@ import time
 from contextlib import closing
 
 from station.test_diagnostics import get_diagnostics
-from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
+from support.local_mesh import LEAF, PUMP, RELAY, THIEF, pause_process, wait_until
 
 READING_ALARMS = {"disk_lost", "readings_lost", "readings_unverified", "refill_in_progress"}
 
@@ -122,7 +122,7 @@ def test_empty_pump_reports_what_is_recovered_awaited_and_lost(local_mesh, stati
     local_mesh.connect_client(RELAY).send_message(b"first contact")
 
     wait_until(lambda: get_site_recovery(station, RELAY).get("recovered"))
-    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[RELAY])
     local_mesh.stop_node(PUMP)
     start_pump(local_mesh)
     site = get_site_recovery(station, RELAY)

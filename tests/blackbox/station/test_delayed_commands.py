@@ -133,7 +133,7 @@ def test_held_open_expires(proxy, start_command, interface):
 
 def test_open_that_waited_for_a_restart_of_the_pump_is_refused(station, local_mesh):
     station.start_server()
-    station.process.send_signal(signal.SIGSTOP)
+    pause_process(station.process)
     connection = start_post(station, VALVE_PATH, **OPEN)
     time.sleep(1)
     local_mesh.stop_node(PUMP)
@@ -145,7 +145,7 @@ def test_open_that_waited_for_a_restart_of_the_pump_is_refused(station, local_me
 def test_open_is_not_superseded_by_earlier_commands_of_its_interface(station):
     station.start_server()
     station.post_json(VALVE_PATH, **OPEN)
-    station.process.send_signal(signal.SIGSTOP)
+    pause_process(station.process)
     bodies = ({"action": "cancel"}, {"action": "close"}, OPEN)
     connections = [start_post(station, VALVE_PATH, **body) for body in bodies]
     time.sleep(1.5)
@@ -166,7 +166,7 @@ def test_open_behind_a_backlog_in_a_paused_broker_expires(station, broker, is_st
     broker.wait_for_bridge()
     processes = [station.process] * is_station_paused + [broker.process]
     for process in processes:
-        process.send_signal(signal.SIGSTOP)
+        pause_process(process)
     publish_behind_backlog(station, broker.client, **OPEN, expiry_s=3)
     time.sleep(4)
     for process in processes:
@@ -346,7 +346,7 @@ def test_repeated_stalls_of_the_broker_do_not_add_up(station, broker):
     broker.start_bridge()
     broker.wait_for_bridge()
     for _ in range(8):
-        broker.process.send_signal(signal.SIGSTOP)
+        pause_process(broker.process)
         time.sleep(1.7)
         broker.process.send_signal(signal.SIGCONT)
         time.sleep(1.3)

@@ -7,7 +7,7 @@ import time
 from datetime import datetime
 
 import pytest
-from support.local_mesh import LEAF, PUMP, RELAY, wait_until
+from support.local_mesh import LEAF, PUMP, RELAY, pause_process, wait_until
 
 
 def get_diagnostics(station, controller):
@@ -107,7 +107,7 @@ def test_cloned_identity_raises_an_alarm_and_gets_no_open(local_mesh, station, r
     station.start_server()
     station.deliver_readings(b"original")
     # The medium has one radio for each id, so the devices take turns.
-    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[RELAY])
     clone_directory = local_mesh.get_data_directory(LEAF)
     command = local_mesh.get_daemon_command(RELAY, data_directory=clone_directory)
     local_mesh.nodes[LEAF] = local_mesh.start_process(*command)

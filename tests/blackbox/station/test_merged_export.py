@@ -61,7 +61,7 @@ def test_backup_and_refilled_database_have_each_reading_once(
     station.deliver_readings(b"first", b"second")
     station.run_command("backup", tmp_path / "backup")
     local_mesh.stop_node(PUMP, signal.SIGTERM)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     local_mesh.start_nodes(PUMP)
     station.deliver_readings(b"third")
     wait_until(lambda: len(run_export("-d", station.directory)) == 3)

@@ -8,7 +8,7 @@ import pytest
 from console.test_console_view import LIST_CLIPPED_ELEMENTS
 from support import console_page
 from support.console_page import MARKUP, open_console
-from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
+from support.local_mesh import LEAF, PUMP, RELAY, THIEF, pause_process, wait_until
 from support.program_support import ValveLogs, list_results, make_definition
 from support.wall_clock import DAY_S, FakeClock
 
@@ -50,7 +50,7 @@ def test_limit_counts_an_unconfirmed_valve_across_a_restart(logs, station, run_o
     assert result["valves"][1]["error"]["code"] == "open_limit"
     wait_until(lambda: logs.is_open(RELAY))
     open_valve(RELAY)
-    station.mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(station.mesh.nodes[RELAY])
     run_on_node(PUMP, "valve", "close", RELAY)
     restart_pump(logs, max_open=1)
     refusal = open_valve(THIEF, expected_status=1).stderr

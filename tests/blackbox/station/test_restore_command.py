@@ -11,7 +11,7 @@ import pytest
 from daemon.test_replaced_database import call_pump, export_payloads, open_reader
 from released import released_data
 from released.released_backlog import DELIVERED_COUNT
-from support.local_mesh import PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
+from support.local_mesh import PUMP, RELAY, THIEF, TIMEOUT_S, pause_process, wait_until
 
 
 def restore_from(station, source):
@@ -24,7 +24,7 @@ def read_files(directory):
 
 def copy_running_pump(station, path):
     """The last transactions of the copy are only in its write-ahead log."""
-    station.mesh.nodes[PUMP].send_signal(signal.SIGSTOP)
+    pause_process(station.mesh.nodes[PUMP])
     shutil.copytree(station.directory, path, ignore=shutil.ignore_patterns("node.sock"))
     station.mesh.nodes[PUMP].send_signal(signal.SIGCONT)
 

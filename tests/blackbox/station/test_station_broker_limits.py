@@ -7,7 +7,7 @@ import time
 import pytest
 from support import mqtt_broker
 from support.bridge_faults import add_unheard_sites, publish_close_all, publish_valve_command
-from support.local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
+from support.local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, pause_process, wait_until
 
 broker = mqtt_broker.broker
 
@@ -132,7 +132,7 @@ def test_alarm_names_the_tls_failure(station, broker, tmp_path, address, days, t
 
 
 def test_alarm_names_a_timeout(station, broker):
-    broker.process.send_signal(signal.SIGSTOP)
+    pause_process(broker.process)
     broker.start_bridge()
     wait_for_alarm(station, "timeout: no answer for 15 s")
 

@@ -15,7 +15,7 @@ from support.local_mesh import LEAF, PUMP, RELAY, THIEF, find_free_port, wait_un
 def restore_pump(station, backup, loss):
     station.mesh.stop_node(PUMP, signal.SIGTERM)
     if loss in ("restored directory", "empty directory"):
-        shutil.rmtree(station.directory)
+        station.erase_directory()
     for path in station.directory.glob("station.db*"):
         path.unlink()
     if loss == "restored directory":
@@ -294,7 +294,7 @@ def test_inbox_cursor_of_a_controller_survives_its_lost_disk(station, run_on_nod
     if "pump" in loss:
         mesh.stop_node(PUMP)
         if "emptied" in loss:
-            shutil.rmtree(station.directory)
+            station.erase_directory()
         mesh.start_nodes(PUMP)
     mesh.start_nodes(RELAY)
     deliver_message(b"first")
@@ -328,7 +328,7 @@ def test_restart_before_the_first_refill_skips_nothing(local_mesh, station, tmp_
         shutil.copy(tmp_path / "station.db", station.directory)
         (station.directory / "station.mark").unlink()
     else:
-        shutil.rmtree(station.directory)
+        station.erase_directory()
     local_mesh.start_nodes(PUMP, THIEF)
     for payload in (b"new 1", b"new 2"):
         local_mesh.connect_client(PUMP).call_method("confirm_restore")
@@ -347,7 +347,7 @@ def test_copy_before_the_first_refill_skips_nothing(local_mesh, station, tmp_pat
     cursor = parse_csv(station.run_command("export").stdout)[-1][0]
     for node_id in (RELAY, PUMP):
         local_mesh.stop_node(node_id, signal.SIGTERM)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     local_mesh.start_nodes(PUMP, THIEF)
     station.deliver_readings(b"new", source=THIEF)
     station.run_command("backup", tmp_path / "backup")
@@ -364,7 +364,7 @@ def test_upgrade_before_the_first_refill_skips_nothing(local_mesh, station):
     station.deliver_readings(b"refilled", source=THIEF)
     for node_id in (RELAY, THIEF, PUMP):
         local_mesh.stop_node(node_id, signal.SIGTERM)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     local_mesh.start_nodes(PUMP)
     station.insert_old_readings(10)
     local_mesh.start_nodes(THIEF)

@@ -102,7 +102,7 @@ def test_backup_under_load_can_be_restored(local_mesh, station, tmp_path):
         assert database.execute("SELECT count(*) FROM inbox").fetchone()[0] > 40_000
 
     local_mesh.stop_node(PUMP)
-    shutil.rmtree(station.directory)
+    station.erase_directory()
     shutil.copytree(backup_directory, station.directory)
     local_mesh.start_nodes(PUMP, LEAF)  # A restored pump needs two witnesses.
     station.deliver_readings(b"restored")

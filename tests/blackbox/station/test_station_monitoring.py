@@ -4,14 +4,14 @@ import signal
 import time
 
 from support.http_requests import VALVE_PATH, get_metrics, read_response, start_post
-from support.local_mesh import PUMP, RELAY, wait_until
+from support.local_mesh import PUMP, RELAY, pause_process, wait_until
 
 
 def test_expired_open_does_not_hide_an_interruption(local_mesh, station):
     station.start_server()
     station.post_json(VALVE_PATH, action="open", duration_s=3600)
     wait_until(lambda: station.get_valve_commands()[0]["state"] == "applied")
-    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[RELAY])
     station.post_json(VALVE_PATH, action="open", duration_s=60, expiry_s=3)
     time.sleep(4)
     local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)

@@ -6,7 +6,7 @@ import signal
 from unittest.mock import ANY
 
 from support import mqtt_broker
-from support.local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
+from support.local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, pause_process, wait_until
 from support.mqtt_broker import DEVICE_TOPIC
 
 broker = mqtt_broker.broker
@@ -64,7 +64,7 @@ def test_no_reading_is_skipped_when_each_process_restarts(local_mesh, station, b
 
     # The frozen broker never acknowledges this reading, and then loses it.
     events += broker.read_uplinks_until("while the broker is down")
-    broker.process.send_signal(signal.SIGSTOP)
+    pause_process(broker.process)
     station.deliver_readings(b"while the broker is frozen")
     local_mesh.stop_node(PUMP)
     broker.stop_server(signal.SIGKILL)

@@ -16,7 +16,7 @@ def test_waiting_commands_outlast_a_stall_of_the_daemon(local_mesh, station, bro
     station.deliver_readings(b"before")
     broker.start_bridge()
     broker.wait_for_bridge(1)
-    local_mesh.nodes[PUMP].send_signal(signal.SIGSTOP)
+    pause_process(local_mesh.nodes[PUMP])
     publish_valve_command(station, broker, id="short", action="open", duration_s=600, expiry_s=2)
     publish_valve_command(station, broker, id="close", action="close")
     publish_valve_command(station, broker, id="status", action="status")

@@ -54,7 +54,9 @@ def wait_until(condition: Callable[[], T], timeout_s: float = TIMEOUT_S) -> T:
 def pause_process(process: subprocess.Popen) -> None:
     """Returns once every thread has stopped. On a busy host, that is later than the signal."""
     process.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+    # WNOWAIT leaves the state to a later call, and an exit status to `process`.
+    state = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    assert state.si_code == os.CLD_STOPPED, f"process {process.pid} has ended: {state}"
 
 
 def find_free_port(socket_type: int = socket.SOCK_STREAM) -> int:

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import shutil
 import signal
 import sqlite3
 import subprocess
@@ -29,6 +30,10 @@ class LocalStation:
         temporary_path = self.site_list_path.with_suffix(".new")
         temporary_path.write_text(json.dumps(document | {"sites": list(sites.values())}))
         temporary_path.replace(self.site_list_path)
+
+    def erase_directory(self) -> None:
+        """Renames it first, because a running server may create files during the removal."""
+        shutil.rmtree(self.directory.rename(self.directory.with_suffix(".erased")))
 
     def get_command(self, *arguments: object) -> list[str]:
         program = self.mesh.bin_directory / "fieldmesh-station"
