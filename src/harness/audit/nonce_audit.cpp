@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/limits.h"
 #include "core/wire/codec.h"
 #include "host/text.h"
 
@@ -14,13 +15,29 @@ std::uint64_t hash_key_and_nonce(const SymmetricKey& key, const AeadNonce& nonce
   return std::max<std::uint64_t>(std::hash<std::string_view>{}(to_string_view(input)), 1);
 }
 
+constexpr unsigned kCounterBlockSize = 32;
+
+/// The header of a link frame has the source and the counter of its nonce.
+bool is_link_header(ByteView associated_data, const AeadNonce& nonce) {
+  if (associated_data.size() != kLinkHeaderBytes) return false;
+  const ByteView source_and_counter = ByteView(nonce).last(7);
+  return std::ranges::equal(associated_data.subspan(1, 3), source_and_counter.first(3)) &&
+         std::ranges::equal(associated_data.last(4), source_and_counter.last(4));
+}
+
 }  // namespace
 
 void SealRecorder::seal_aead(const SymmetricKey& key, const AeadNonce& nonce,
                              ByteView associated_data, ByteView plaintext, MutableByteView output) {
   CryptoDecorator::seal_aead(key, nonce, associated_data, plaintext, output);
-  handle_seal_(
-      {hash_key_and_nonce(key, nonce), Reader(output.subspan(plaintext.size())).read_u32(), nonce});
+  if (!is_link_header(associated_data, nonce)) {
+    const std::uint32_t tag_prefix = Reader(output.subspan(plaintext.size())).read_u32();
+    return handle_seal_({hash_key_and_nonce(key, nonce), tag_prefix, nonce, false});
+  }
+  AeadNonce first_nonce = nonce;
+  const std::uint8_t index = nonce.back() % kCounterBlockSize;
+  first_nonce.back() -= index;
+  handle_seal_({hash_key_and_nonce(key, first_nonce), 1U << index, nonce, true});
 }
 
 NonceAudit::NonceAudit(ReuseHandler handle_reuse) : handle_reuse_(std::move(handle_reuse)) {
@@ -35,14 +52,16 @@ void NonceAudit::check_seals(std::span<const Seal> seals) {
     __builtin_prefetch(&shard.slots[shard.get_first_index(seal.fingerprint.key_and_nonce_hash)]);
   }
   for (const Seal& seal : seals) {
-    const auto& [hash, tag_prefix, nonce] = seal.fingerprint;
+    const auto& [hash, value, nonce, is_link_frame] = seal.fingerprint;
     Shard& shard = get_shard(seal);
     Entry& slot = shard.find_slot(hash);
     if (slot.key_and_nonce_hash == 0) {
-      slot = {hash, tag_prefix};
+      slot = {hash, value};
       if (++shard.entry_count > shard.slots.size() / 8 * 7) shard.grow_slots();
-    } else if (slot.tag_prefix != tag_prefix) {
+    } else if (is_link_frame ? (slot.value & value) != 0 : slot.value != value) {
       handle_reuse_(seal);
+    } else {
+      slot.value |= value;
     }
   }
 }

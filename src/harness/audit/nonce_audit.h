@@ -10,10 +10,14 @@
 namespace fieldmesh::harness {
 
 struct SealFingerprint {
-  std::uint64_t key_and_nonce_hash;  // Never 0.
-  /// Under one key and nonce, the tag is a fingerprint of the input.
-  std::uint32_t tag_prefix;
+  /// Never 0. Link frames have one for each block of 32 counters.
+  std::uint64_t key_and_nonce_hash;
+  /// The bit of a link frame's counter within its block. Otherwise a prefix of the tag, which under
+  /// one key and nonce is a fingerprint of the input.
+  std::uint32_t value;
   AeadNonce nonce;
+  /// No link frame is sealed twice, so even an equal input is a reuse.
+  bool is_link_frame;
 };
 
 struct Seal {
@@ -36,7 +40,7 @@ class SealRecorder final : public CryptoDecorator {
   SealHandler handle_seal_;
 };
 
-/// Stores 12 bytes of fingerprints for each sealed message. With 20 million messages, a false
+/// Stores 12 bytes for each `key_and_nonce_hash`. With 20 million of them, a false
 /// report has a probability of about 1e-5.
 class NonceAudit {
  public:
@@ -50,7 +54,7 @@ class NonceAudit {
  private:
   struct [[gnu::packed]] Entry {
     std::uint64_t key_and_nonce_hash = 0;  // 0 marks an empty slot.
-    std::uint32_t tag_prefix = 0;
+    std::uint32_t value = 0;
   };
 
   /// A part of the table that grows by itself, so that growth needs little extra memory.

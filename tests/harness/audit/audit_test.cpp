@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/link/link_keys.h"
 #include "core/wire/codec.h"
 #include "harness/audit/frame_audit.h"
 #include "harness/audit/loop_audit.h"
@@ -216,6 +217,19 @@ TEST_F(NonceAuditTest, AcceptsRetransmissionAndOtherKeyOrNonce) {
   seal_message(1, 2, "header", "command");
   seal_message(2, 1, "header", "command");
   EXPECT_EQ(reuse_count, 0);
+}
+
+TEST_F(NonceAuditTest, DetectsEveryRepeatedCounterOfALink) {
+  const auto seal_frame = [this](std::uint32_t source, std::uint32_t counter) {
+    seal_link_frame(recorder, {}, {FrameType::kStatus, NodeId{source}, NodeId{9}}, counter, {});
+  };
+  for (std::uint32_t counter = 100; counter-- > 0;) {
+    seal_frame(1, counter);
+    seal_frame(2, counter);
+  }
+  EXPECT_EQ(reuse_count, 0);
+  for (std::uint32_t counter = 0; counter < 100; ++counter) seal_frame(1, counter);
+  EXPECT_EQ(reuse_count, 100);
 }
 
 TEST_F(NonceAuditTest, DetectsReuseAfterTableGrowth) {
