@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "pump/pump_limits.h"
-#include "pump/reporter_table.h"
+#include "pump/pump_table.h"
 #include "pump/summary_limits.h"
 
 namespace fieldmesh {
@@ -24,12 +24,12 @@ class HeardDevices {
   HeardDevices(const HeardDeviceMap& stored, Writer write_device)
       : write_device_(std::move(write_device)) {
     for (const auto& [id, reporter] : stored) {
-      reporters_.set_reporter(id, reporter);
+      reporters_.set_pump(id, reporter);
       ++entry_counts_[reporter];
     }
   }
 
-  const ReporterTable& get_reporters() const { return reporters_; }
+  const PumpTable& get_reporters() const { return reporters_; }
   /// Returns the reporters that have reached kMaxSummaryEntryCount, so that further devices of
   /// theirs may be absent. The stored entries show that after a restart too.
   std::vector<NodeId> list_full_reporters() const {
@@ -39,38 +39,38 @@ class HeardDevices {
     }
     return ids;
   }
-  bool contains_pump(NodeId id) const { return find_reporter(id) == id; }
+  bool contains_pump(NodeId id) const { return find_pump(id) == id; }
 
-  void add_pump(NodeId id) { set_reporter(id, id); }
+  void add_pump(NodeId id) { set_pump(id, id); }
   /// The last pump at which a controller has confirmed a state becomes its reporter.
   void add_controller(NodeId id, NodeId reporter, bool is_confirmed) {
-    if (find_reporter(id) == kNoNode || (is_confirmed && !contains_pump(id)))
-      set_reporter(id, reporter);
+    if (find_pump(id) == kNoNode || (is_confirmed && !contains_pump(id)))
+      set_pump(id, reporter);
   }
   void add_missing_device(NodeId id) {
-    if (!reporters_.find_reporter(id)) set_reporter(id, kNoNode);
+    if (!reporters_.find_pump(id)) set_pump(id, kNoNode);
   }
 
  private:
-  NodeId find_reporter(NodeId id) const { return reporters_.find_reporter(id).value_or(kNoNode); }
+  NodeId find_pump(NodeId id) const { return reporters_.find_pump(id).value_or(kNoNode); }
   bool is_full(NodeId reporter) const {
     const auto entry = entry_counts_.find(reporter);
     return entry != entry_counts_.end() && entry->second >= kMaxSummaryEntryCount;
   }
-  void set_reporter(NodeId id, NodeId reporter) {
+  void set_pump(NodeId id, NodeId reporter) {
     // The limit bounds the ids that a stolen pump can invent, without displacing another pump's.
     if (id == kNoNode || (reporter != id && is_full(reporter))) return;
-    if (const auto previous = reporters_.find_reporter(id)) {
+    if (const auto previous = reporters_.find_pump(id)) {
       // A full reporter stays full.
       if (*previous == reporter || (reporter != id && is_full(*previous))) return;
       --entry_counts_[*previous];
     }
     ++entry_counts_[reporter];
-    reporters_.set_reporter(id, reporter);
+    reporters_.set_pump(id, reporter);
     write_device_(id, reporter);
   }
 
-  ReporterTable reporters_;
+  PumpTable reporters_;
   std::map<NodeId, std::size_t> entry_counts_;  // By reporter.
   Writer write_device_;
 };

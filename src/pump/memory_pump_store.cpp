@@ -16,7 +16,7 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   }
   if (batch.assigned_ids) assigned_ids_ = *batch.assigned_ids;
   if (batch.table_version) table_version_ = batch.table_version;
-  for (const auto& [id, reporter] : batch.heard_devices) heard_devices_.set_reporter(id, reporter);
+  for (const auto& [id, reporter] : batch.heard_devices) heard_devices_.set_pump(id, reporter);
   for (const auto& [id, row] : batch.settings) settings_[id] = row;
   for (const ControllerRow& row : batch.controllers) controllers_[row.id] = row;
   for (const Command& command : batch.commands) {

@@ -40,7 +40,7 @@ class MemoryPumpStore : public PumpStore {
   std::map<std::pair<NodeId, MessageId>, ReadingRange> ranges_;
   std::set<NodeId> assigned_ids_;
   std::optional<std::uint16_t> table_version_;
-  ReporterTable heard_devices_;
+  PumpTable heard_devices_;
   std::map<NodeId, SettingsRow> settings_;
   std::deque<Command> commands_;  // In insertion order.
   std::map<std::pair<NodeId, MessageId>, std::size_t> command_indexes_;

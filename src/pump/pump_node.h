@@ -27,8 +27,8 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
   void set_listed_pumps(const std::map<NodeId, NodeId>& pumps) {
     get_transport().set_listed_pumps(pumps);
   }
-  void update_listed_pumps(std::map<NodeId, NodeId> pumps) {
-    get_transport().update_listed_pumps(std::move(pumps));
+  void update_listed_pumps(const std::map<NodeId, NodeId>& pumps) {
+    get_transport().update_listed_pumps(pumps);
   }
 
   /// As send_message(), but the message is durable, with `request_id`, only once

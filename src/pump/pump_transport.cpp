@@ -214,9 +214,9 @@ NodeId PumpTransport::get_provisioned_pump(NodeId controller) const {
 
 NodeId PumpTransport::get_assumed_pump(NodeId controller) const {
   const NodeId reported_pump = get_provisioned_pump(controller);
-  const auto entry = listed_pumps_.find(controller);
-  if (reported_pump != kNoNode || entry == listed_pumps_.end()) return reported_pump;
-  return entry->second == context_.identity.get_id() ? entry->second : kNoNode;
+  if (reported_pump != kNoNode) return reported_pump;
+  const NodeId own_id = context_.identity.get_id();
+  return listed_pumps_.find_pump(controller) == own_id ? own_id : kNoNode;
 }
 
 ValveState PumpTransport::get_valve_state(NodeId controller) const {
@@ -249,8 +249,8 @@ bool PumpTransport::is_reported_elsewhere(NodeId controller) const {
     return context_.revocations.resolve_pump(controller, pump_id) == own_id;
   };
   // A summary alone may be outdated by a new identity file, or come from a stolen pump.
-  if (const auto listed = latest_listed_pumps_.find(controller);
-      listed == latest_listed_pumps_.end() || leads_here(listed->second)) {
+  if (const auto listed = latest_listed_pumps_.find_pump(controller);
+      !listed || leads_here(*listed)) {
     return false;
   }
   return std::ranges::any_of(summaries_.list_reports(), [&](const PumpReport* report) {

@@ -57,14 +57,15 @@ class PumpTransport {
   void handle_restore();
   /// Takes FarmRecords::provisioned_pumps, which stand in until each controller's first report.
   void set_listed_pumps(const std::map<NodeId, NodeId>& pumps) {
-    listed_pumps_ = pumps;
     update_listed_pumps(pumps);
+    listed_pumps_ = latest_listed_pumps_;
   }
   /// Takes those of a site list that has changed since the start. They only decide whether
   /// another pump's report of an unheard controller counts, and save the exchange of tables.
-  void update_listed_pumps(std::map<NodeId, NodeId> pumps) {
-    latest_listed_pumps_ = std::move(pumps);
-    summaries_.set_listed_pumps(latest_listed_pumps_);
+  void update_listed_pumps(const std::map<NodeId, NodeId>& pumps) {
+    latest_listed_pumps_ = {};
+    for (const auto& [id, pump_id] : pumps) latest_listed_pumps_.set_pump(id, pump_id);
+    summaries_.set_listed_pumps(pumps);
   }
   [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
                                                                 ByteView payload,
@@ -167,8 +168,8 @@ class PumpTransport {
       {store_.load_heard_devices(), std::bind_front(&GroupCommit::stage_heard_device, &writes_)}};
   CommandDispatcher commands_{context_, writes_, sessions_, make_command_policy()};
   SettingsSender settings_{context_, store_, [this](NodeId id) { return find_settings_keys(id); }};
-  std::map<NodeId, NodeId> listed_pumps_;
-  std::map<NodeId, NodeId> latest_listed_pumps_;
+  PumpTable listed_pumps_;
+  PumpTable latest_listed_pumps_;
   /// Newest first.
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.

@@ -1,4 +1,4 @@
-// Maps each device to the pump that has reported it, in about 4 bytes for each id of a dense range.
+// Maps each device to a pump, in about 4 bytes for each id of a dense range.
 #pragma once
 
 #include <array>
@@ -9,20 +9,20 @@
 
 namespace fieldmesh {
 
-class ReporterTable {
+class PumpTable {
  public:
   /// The result may be kNoNode. It is empty if there is no entry.
-  std::optional<NodeId> find_reporter(NodeId id) const {
+  std::optional<NodeId> find_pump(NodeId id) const {
     const auto page = pages_.find(to_underlying(id) / kPageSize);
     if (page == pages_.end()) return std::nullopt;
     const std::uint32_t value = page->second.at(to_underlying(id) % kPageSize);
     return value == 0 ? std::nullopt : std::optional(NodeId{value - 1});
   }
-  void set_reporter(NodeId id, NodeId reporter) {
+  void set_pump(NodeId id, NodeId pump_id) {
     pages_[to_underlying(id) / kPageSize].at(to_underlying(id) % kPageSize) =
-        to_underlying(reporter) + 1;
+        to_underlying(pump_id) + 1;
   }
-  /// Calls `visit` with each id from `first_id` on and its reporter, until it returns false.
+  /// Calls `visit` with each id from `first_id` on and its pump, until it returns false.
   template <typename Visitor>
   void visit_entries(NodeId first_id, Visitor visit) const {
     for (auto page = pages_.lower_bound(to_underlying(first_id) / kPageSize); page != pages_.end();
@@ -38,7 +38,7 @@ class ReporterTable {
  private:
   static constexpr std::uint32_t kPageSize = 128;
 
-  /// Each value is the reporter's id plus 1, or 0.
+  /// Each value is the pump's id plus 1, or 0.
   std::map<std::uint32_t, std::array<std::uint32_t, kPageSize>> pages_;
 };
 
