@@ -2,6 +2,8 @@
 // The signed hash authenticates the content, so a stolen pump can only delay a transfer.
 #pragma once
 
+#include <set>
+
 #include "pump/summary_link.h"
 
 namespace fieldmesh {

@@ -34,10 +34,20 @@ Duration FreshnessTracker::get_timeout() const {
                     kMinChallengeTimeout, kMaxChallengeTimeout);
 }
 
+bool FreshnessTracker::is_discovering() const {
+  const int pump_count = get_pump_count();
+  const auto has_summary = [](const auto& entry) { return entry.second.version != 0; };
+  return discovered_at_ > context_.clock.get_time() - pump_count * kDiscoveryTimePerPump &&
+         std::ranges::count_if(peers_, has_summary) + 1 < pump_count;
+}
+
 void FreshnessTracker::handle_summary(const SignedSummary& summary) {
   Peer& peer = peers_.at(summary.summary.pump_id);
+  if (peer.version == 0) discovered_at_ = context_.clock.get_time();
   if (peer.clock_id != summary.summary.clock_id) {
     peer.contact.heard_at.reset();
+    peer.bound_error.reset();
+    peer.roll_call_serial = 0;
     peer.challenge_serial.reset();
     peer.challenge_count = 0;
     if (peer.version != 0)
@@ -58,8 +68,11 @@ void FreshnessTracker::update_bound(Peer& peer, const Summary& summary) {
     return time - time / (1'000'000 / kMaxClockDriftPpm);
   };
   std::optional<Instant>& heard_at = peer.contact.heard_at;
-  if (heard_at)
-    *heard_at += subtract_drift(std::chrono::milliseconds(summary.version - peer.version));
+  if (heard_at) {
+    const Duration elapsed = std::chrono::milliseconds(summary.version - peer.version);
+    *heard_at += subtract_drift(elapsed);
+    if (peer.bound_error) *peer.bound_error += 2 * (elapsed - subtract_drift(elapsed));
+  }
   for (const SummaryEcho& echo : summary.echoes) {
     const auto own =
         std::ranges::find(own_tokens_, echo.token, &decltype(own_tokens_)::value_type::first);
@@ -67,24 +80,35 @@ void FreshnessTracker::update_bound(Peer& peer, const Summary& summary) {
       heard_at = std::max(heard_at, std::optional(own->second + subtract_drift(echo.hold_time)));
   }
   peer.received_at = context_.clock.get_time();
-  if (heard_at) heard_at = std::min(*heard_at, peer.received_at);
+  if (heard_at) {
+    heard_at = std::min(*heard_at, peer.received_at);
+    // A summary that congestion has delayed does not make the bound worse.
+    peer.bound_error =
+        std::min(peer.bound_error.value_or(Duration::max()), peer.received_at - *heard_at);
+  }
   peer.clock_id = summary.clock_id;
   peer.version = summary.version;
 }
 
 void FreshnessTracker::record_challenge(Peer& peer, const SignedSummary& signed_summary) {
   const Summary& summary = signed_summary.summary;
-  if (!summary.is_roll_call &&
-      std::ranges::count(summary.challenged_ids, context_.identity.get_id()) == 0) {
+  const bool is_named = std::ranges::count(summary.challenged_ids, context_.identity.get_id()) != 0;
+  if (summary.roll_call_serial == 0 && !is_named) {
     peer.echo.reset();
     return;
   }
-  const bool is_new =
-      std::exchange(peer.challenge_serial, summary.challenge_serial) != summary.challenge_serial;
+  const bool is_new_roll_call =
+      summary.roll_call_serial != 0 &&
+      std::exchange(peer.roll_call_serial, summary.roll_call_serial) != summary.roll_call_serial;
+  const bool is_new_challenge = is_named && std::exchange(peer.challenge_serial, summary.challenge_serial) != summary.challenge_serial;
+  const bool is_new = is_new_roll_call || is_new_challenge;
   if (is_new) {
     has_new_echo_ = true;
     peer.answer_due_at = kNever;
-    if (summary.is_roll_call) expect_all_pumps();
+  }
+  if (is_new_roll_call) {
+    peer.challenge_serial = summary.challenge_serial;
+    expect_all_pumps();
   }
   if (is_new || peer.echo) peer.echo = {signed_summary.get_token(), peer.received_at};
 }
@@ -99,7 +123,7 @@ void FreshnessTracker::expect_all_pumps() {
 
 void FreshnessTracker::start_challenge(Peer& peer) {
   const Instant now = context_.clock.get_time();
-  peer.contact.challenged_at = now;
+  peer.contact.challenged_at = peer.asked_at = now;
   if (!peer.expected_since) peer.expected_since = now;
   has_new_challenge_ = true;
 }
@@ -123,13 +147,15 @@ void FreshnessTracker::run_timers() {
   const Duration heartbeat_interval = get_pump_count() * kHeartbeatIntervalPerPump;
   for (auto& [id, peer] : peers_) {
     PumpContact& contact = peer.contact;
-    const bool is_exact = contact.heard_at > peer.received_at - timeout;
+    const bool is_exact = peer.bound_error && *peer.bound_error < timeout;
     if (is_exact) peer.challenge_count = 0;
     // After the first attempt, only a new summary shows that another may succeed.
     const bool may_answer = !contact.challenged_at || peer.received_at > contact.challenged_at ||
                             peer.challenge_count < 2;
     const Duration backoff = compute_backoff(timeout, std::max(peer.challenge_count, 1U) - 1, 1h);
-    if (!is_exact && may_answer && peer.challenged_at <= now - backoff) {
+    // The other pumps have probably been discovering too.
+    const auto asked_at = peer.challenged_at ? std::max(peer.challenged_at, discovered_at_) : std::nullopt;
+    if (!is_exact && may_answer && asked_at <= now - backoff) {
       peer.challenged_at = now;
       ++peer.challenge_count;
       // A repetition does not make an overdue pump look newly asked.
@@ -149,8 +175,11 @@ void FreshnessTracker::complete_summary(Summary& summary) {
   const Duration timeout = get_timeout();
   summary.challenged_ids.clear();
   summary.echoes.clear();
+  // A later summary replaces this one at the relays, so it repeats a roll call for a while.
+  const auto is_roll_call_open = [&] { return roll_call_at_ > now - timeout; };
   for (auto& [id, peer] : peers_) {
-    if (peer.contact.challenged_at) summary.challenged_ids.push_back(id);
+    if (peer.contact.challenged_at && (!is_roll_call_open() || peer.asked_at > roll_call_at_))
+      summary.challenged_ids.push_back(id);
     peer.answer_due_at = std::min(peer.answer_due_at, now);
     if (now > peer.answer_due_at + timeout) peer.echo.reset();
     if (peer.echo && summary.echoes.size() < kMaxPumpCount)
@@ -159,13 +188,14 @@ void FreshnessTracker::complete_summary(Summary& summary) {
   if (std::exchange(has_new_challenge_, false)) {
     ++challenge_serial_;
     if (std::exchange(is_roll_call_due_, false) ||
-        summary.challenged_ids.size() > kMaxChallengedIdCount)
+        summary.challenged_ids.size() > kMaxChallengedIdCount) {
       roll_call_at_ = now;
+      roll_call_serial_ = roll_call_serial_ % UINT8_MAX + 1;
+      summary.challenged_ids.clear();
+    }
   }
-  // A later summary replaces this one at the relays, so it repeats the challenge for a while.
-  summary.is_roll_call = roll_call_at_ > now - timeout;
-  if (summary.is_roll_call || summary.challenged_ids.size() > kMaxChallengedIdCount)
-    summary.challenged_ids.clear();
+  if (summary.challenged_ids.size() > kMaxChallengedIdCount) summary.challenged_ids.clear();
+  summary.roll_call_serial = is_roll_call_open() ? roll_call_serial_ : 0;
   summary.challenge_serial = challenge_serial_;
   has_new_echo_ = false;
 }

@@ -45,6 +45,9 @@ class FreshnessTracker {
   /// Repeats the challenge of inexact bounds, and detects unreachable pumps.
   void run_timers();
 
+  /// True while the first summaries of the other pumps are arriving. After a start of the whole farm
+  /// each has a roll call, and one summary can answer them all.
+  bool is_discovering() const;
   /// True if a challenge or an echo waits for a summary.
   bool is_summary_due() const { return has_new_challenge_ || has_new_echo_; }
   /// Sets the challenge and the echoes of this pump's next summary.
@@ -62,7 +65,13 @@ class FreshnessTracker {
     std::uint32_t clock_id = 0;
     SummaryVersion version = 0;
     Instant received_at{};
+    /// An upper bound of the time by which `contact.heard_at` is early.
+    std::optional<Duration> bound_error;
+    /// The last ones that this pump has taken.
+    std::uint8_t roll_call_serial = 0;
     std::optional<std::uint8_t> challenge_serial;
+    /// When this pump last challenged it, including by a repetition.
+    std::optional<Instant> asked_at;
     std::optional<Echo> echo;
     /// When its challenge arrived. The echo is repeated for a timeout from then.
     Instant answer_due_at{};
@@ -82,8 +91,11 @@ class FreshnessTracker {
   std::map<NodeId, Peer> peers_;
   /// The tokens of this boot's latest summaries, with the times of their signatures.
   std::deque<std::pair<SummaryToken, Instant>> own_tokens_;
+  std::uint8_t roll_call_serial_ = 0;
   std::uint8_t challenge_serial_ = 0;
   std::optional<Instant> roll_call_at_;
+  /// When the first summary of a pump last arrived.
+  std::optional<Instant> discovered_at_;
   int listed_pump_count_ = 0;
   /// A new boot needs an echo from every pump.
   bool is_roll_call_due_ = true;

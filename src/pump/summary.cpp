@@ -1,5 +1,6 @@
 #include "pump/summary.h"
 
+#include "pump/flag_byte.h"
 #include "pump/summary_limits.h"
 
 namespace fieldmesh {
@@ -7,7 +8,7 @@ namespace {
 
 /// From the lowest bit of the flags byte.
 constexpr std::array kSummaryFlags{&Summary::is_unconfirmed, &Summary::is_urgent,
-                                   &Summary::has_table, &Summary::is_roll_call};
+                                   &Summary::has_table};
 constexpr Duration kHoldTimeUnit = 10ms;
 
 using SummaryWriter = Writer<kMaxSummaryBytes>;
@@ -51,18 +52,15 @@ AttachmentId compute_attachment_id(Crypto& crypto, ByteView content) {
 SignedSummary sign_summary(const DeviceSigner& signer, const Summary& summary) {
   ByteBuffer<kMaxSummaryBytes> bytes;
   SummaryWriter writer(bytes);
-  unsigned flags = 0;
-  for (std::size_t bit = 0; bit < kSummaryFlags.size(); ++bit)
-    flags |= (summary.*kSummaryFlags.at(bit) ? 1U : 0U) << bit;
   writer.write_u32(summary.clock_id)
-      .write_u8(static_cast<std::uint8_t>(flags))
+      .write_u8(encode_flags(summary, kSummaryFlags))
       .write_bytes(summary.digest);
   for (const WallTime time : {summary.signed_at, summary.state_changed_at, summary.listening_since})
     writer.write_u32(static_cast<std::uint32_t>(time.time_since_epoch() / 1s));
   for (const AttachmentId& id : summary.list_attachments())
     writer.write_bytes(id.hash).write_u24(id.size);
   write_id_list(writer, summary.missing_ids);
-  writer.write_u8(summary.challenge_serial);
+  writer.write_u8(summary.roll_call_serial).write_u8(summary.challenge_serial);
   write_id_list(writer, summary.challenged_ids);
   writer.write_u8(static_cast<std::uint8_t>(summary.echoes.size()));
   for (const auto& [token, hold_time] : summary.echoes) {
@@ -78,15 +76,14 @@ std::optional<SignedSummary> parse_summary(NodeId pump_id, SummaryVersion versio
   if (bytes.size() < sizeof(Signature) || bytes.size() > kMaxSummaryBytes) return std::nullopt;
   Reader reader(bytes.first(bytes.size() - sizeof(Signature)));
   Summary summary{pump_id, version, reader.read_u32()};
-  const unsigned flags = reader.read_u8();
-  for (std::size_t bit = 0; bit < kSummaryFlags.size(); ++bit)
-    summary.*kSummaryFlags.at(bit) = (flags >> bit & 1U) != 0;
+  decode_flags(reader.read_u8(), kSummaryFlags, summary);
   summary.digest = reader.read_array<StateDigest>();
   for (WallTime* time : {&summary.signed_at, &summary.state_changed_at, &summary.listening_since})
     *time = WallTime{std::chrono::seconds{reader.read_u32()}};
   for (AttachmentId* id : {&summary.table, &summary.table_patch, &summary.status})
     *id = {reader.read_array<Bytes<16>>(), reader.read_u24()};
   summary.missing_ids = read_id_list(reader);
+  summary.roll_call_serial = reader.read_u8();
   summary.challenge_serial = reader.read_u8();
   summary.challenged_ids = read_id_list(reader);
   summary.echoes.resize(reader.read_u8());

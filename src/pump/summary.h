@@ -63,9 +63,10 @@ struct Summary {
   /// Some of the devices that the pump has heard of, and that no summary lists.
   std::vector<NodeId> missing_ids;
 
-  /// Each challenged pump answers each serial once, with an echo.
+  /// Unless it is zero, it challenges every pump. Each answers each serial once, with an echo.
+  std::uint8_t roll_call_serial = 0;
+  /// The same for `challenged_ids`.
   std::uint8_t challenge_serial = 0;
-  bool is_roll_call = false;  // Challenges every pump.
   std::vector<NodeId> challenged_ids;
   std::vector<SummaryEcho> echoes;
 

@@ -233,15 +233,16 @@ void SummaryExchange::update_contacts() {
 }
 
 void SummaryExchange::wake_paths() {
-  const auto is_awaited = [this](const auto& entry) {
-    return !entry.second.report.unreachable_since &&
-           entry.second.completed_digest != context_.revocations.get_state().digest;
-  };
+  std::vector<NodeId> awaited_ids;
+  if (!publisher_.has_published_result()) awaited_ids.push_back(own_report_.pump_id);
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.report.unreachable_since &&
+        peer.completed_digest != context_.revocations.get_state().digest)
+      awaited_ids.push_back(id);
+  }
   wake_at_ = kNever;
-  if ((publisher_.has_published_result() && std::ranges::none_of(peers_, is_awaited)) ||
-      snapshot_at_ < get_time() - kRotationRecoveryTime)
-    return;
-  overlay_.wake_paths();
+  if (awaited_ids.empty() || snapshot_at_ < get_time() - kRotationRecoveryTime) return;
+  overlay_.wake_paths(awaited_ids);
   wake_at_ = get_time() + kPathWakeInterval;
 }
 

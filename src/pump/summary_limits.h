@@ -42,6 +42,8 @@ inline constexpr Duration kControllerSilenceTime = kKeepaliveInterval * 5 / 4 + 
 /// The bounds of the wait for the answer to a challenge, which follows the costliest route.
 inline constexpr Duration kMinChallengeTimeout = 7s;
 inline constexpr Duration kMaxChallengeTimeout = 60s;
+/// Times the number of pumps: a longer gap between first summaries ends the discovery.
+inline constexpr Duration kDiscoveryTimePerPump = 150ms;
 /// A pump that has not answered a roll call for this long is unreachable.
 inline constexpr Duration kRollCallTimeout = 60s;
 
@@ -54,20 +56,24 @@ inline constexpr Duration kLinkTimeout = 65s;
 /// The bounds of a link's retransmission timeout, which the route's round trip is added to.
 inline constexpr Duration kMinSummaryTimeout = 1s;
 inline constexpr Duration kMaxSummaryTimeout = 30s;
-/// Acknowledgements wait for the longer of these times for others to share their segment.
+/// An entry of a VersionList waits for others to share its segment: for the longest of these times
+/// and half of the link's round trip.
 inline constexpr Duration kMinVersionListDelay = 700ms;
 inline constexpr Duration kVersionListDelayPerPump = 60ms;
 /// Beyond a burst, a link sends one segment in this many frame times, but for urgent summaries.
 /// That is about a tenth of what a path carries.
 inline constexpr int kLinkSegmentFrameTimes = 40;
 inline constexpr int kLinkBurstCount = 16;
-/// A summary that is sent again, or over a backup link, counts as this many more segments. Its
-/// first copy is usually only late, because of a congestion that the second would add to.
+/// A summary that is sent again counts as this many more segments. Its first copy is usually only
+/// late, because of a congestion that the second would add to.
 inline constexpr int kRepairSegmentCount = 6;
-/// With more pumps, an urgent summary takes only the tree and the links to this many nearest pumps.
-/// The long backup links all end at the pumps of the lowest ids, whose radios they would saturate.
+/// Unacknowledged segments of summaries that are not urgent. A link's rate thus falls as its path
+/// gets longer or congested.
+inline constexpr std::size_t kLinkWindowSize = 24;
+/// How long a subscription that delivers other summaries may lag before another link is asked.
+inline constexpr Duration kMaxSubscriptionLag = 30s;
+/// With at most this many pumps, an urgent summary takes every link.
 inline constexpr std::size_t kMaxFloodingPumpCount = 16;
-inline constexpr int kUrgentNeighborCount = 6;
 /// A relay with a backlog no longer avoids a failing link, so urgent summaries are this far apart.
 inline constexpr int kUrgentSummaryFrameTimes = 15;
 /// The routes change after a rotation, so a path is woken several times in each kPathWakeTime.

@@ -1,5 +1,7 @@
 #include "pump/summary_messages.h"
 
+#include "pump/flag_byte.h"
+
 namespace fieldmesh {
 namespace {
 
@@ -9,6 +11,10 @@ using SegmentWriter = Writer<kMaxSegmentBytes>;
 constexpr std::array kLinkMessageTypes{SegmentType::kSummaryFragment, SegmentType::kSummaryVersions,
                                        SegmentType::kAttachmentRequest,
                                        SegmentType::kAttachmentChunk};
+
+/// From the lowest bit of the flags byte.
+constexpr std::array kVersionEntryFlags{&VersionEntry::is_subscribed, &VersionEntry::is_requested,
+                                        &VersionEntry::is_overdue, &VersionEntry::is_urgent};
 
 SummaryVersion read_summary_version(Reader& reader) {
   const std::uint64_t high_bits = reader.read_u16();
@@ -23,9 +29,13 @@ void write_link_body(SegmentWriter& writer, const SummaryFragment& fragment) {
 }
 
 void write_link_body(SegmentWriter& writer, const VersionList& list) {
-  writer.write_u8(to_underlying(list.role));
-  for (const auto& [pump_id, version] : list.versions)
-    writer.write_node_id(pump_id).write_bytes(encode_integer<6>(version));
+  writer.write_u8(list.is_selected ? 1 : 0);
+  for (const VersionEntry& entry : list.entries) {
+    writer.write_node_id(entry.pump_id)
+        .write_bytes(encode_integer<6>(entry.version))
+        .write_u16(entry.distance)
+        .write_u8(encode_flags(entry, kVersionEntryFlags));
+  }
 }
 
 void write_link_body(SegmentWriter& writer, const AttachmentRequest& request) {
@@ -48,10 +58,16 @@ std::optional<LinkMessage::Body> read_link_body(SegmentType type, Reader& reader
       return fragment;
     }
     case SegmentType::kSummaryVersions: {
-      VersionList list{LinkRole{reader.read_u8()}};
-      while (reader.get_remaining_size() > 0 && list.versions.size() < VersionList::kMaxCount)
-        list.versions.push_back({reader.read_node_id(), read_summary_version(reader)});
-      if (list.role > LinkRole::kPrimary) return std::nullopt;
+      const std::uint8_t selection = reader.read_u8();
+      if (selection > 1) return std::nullopt;
+      VersionList list{selection == 1};
+      while (reader.get_remaining_size() > 0 && list.entries.size() < VersionList::kMaxCount) {
+        VersionEntry entry{reader.read_node_id(), read_summary_version(reader), reader.read_u16()};
+        const std::uint8_t flags = reader.read_u8();
+        if (flags >> kVersionEntryFlags.size() != 0) return std::nullopt;
+        decode_flags(flags, kVersionEntryFlags, entry);
+        list.entries.push_back(entry);
+      }
       return list;
     }
     case SegmentType::kAttachmentRequest:

@@ -36,19 +36,32 @@ struct SummaryFragment {
   }
 };
 
-/// How the sender has selected the link. A link lasts while either end selects it.
-enum class LinkRole : std::uint8_t {
-  kNone,
-  kBackup,   // Takes a summary only if it is urgent, or if the peer has not got it elsewhere.
-  kPrimary,  // The primary links form a spanning tree.
+/// The sum of SummaryLink::get_weight() along a path from a summary's pump.
+using OverlayDistance = std::uint16_t;
+inline constexpr OverlayDistance kMaxOverlayDistance = UINT16_MAX;
+
+/// The sender's latest summary of one pump, and how it gets the next.
+struct VersionEntry {
+  NodeId pump_id{};
+  SummaryVersion version = 0;
+  /// From that pump to the receiver, through the sender.
+  OverlayDistance distance = kMaxOverlayDistance;
+  /// The receiver is to send each later summary.
+  bool is_subscribed = false;
+  /// The receiver is to send one later summary.
+  bool is_requested = false;
+  /// The receiver has not listed `version` in time, and is to answer with its own entry.
+  bool is_overdue = false;
+  bool is_urgent = false;
 };
 
-/// The summaries that the sender holds. It is the acknowledgement and the keepalive.
+/// It is the offer, the subscription, the acknowledgement and the keepalive.
 struct VersionList {
-  static constexpr std::size_t kMaxCount = (kMaxLinkBodyBytes - 1) / 9;
+  static constexpr std::size_t kMaxCount = (kMaxLinkBodyBytes - 1) / 12;
 
-  LinkRole role{};
-  std::vector<std::pair<NodeId, SummaryVersion>> versions;
+  /// The sender has selected the link, which lasts while either end does.
+  bool is_selected = false;
+  std::vector<VersionEntry> entries;
 };
 
 /// The first bytes of AttachmentId::hash.

@@ -1,5 +1,8 @@
 #include "pump/summary_overlay.h"
 
+#include <climits>
+#include <utility>
+
 namespace fieldmesh {
 namespace {
 
@@ -7,6 +10,7 @@ constexpr std::size_t kParentCount = 2;
 /// Shortcuts to the nearest pumps of any id.
 constexpr std::size_t kNearestLinkCount = 2;
 constexpr std::size_t kMaxDirectLinkCount = 4;
+constexpr int kSourceHysteresis = 2;
 /// An honest pump stays below half of the rate that this allows.
 constexpr int kForwardBurstCount = 16;
 
@@ -19,7 +23,7 @@ SummaryOverlay::SummaryOverlay(const TransportContext& context, const Verificati
 }
 
 SummaryLink& SummaryOverlay::get_or_create_link(NodeId pump_id) {
-  return links_.try_emplace(pump_id, context_, pumps_, pump_id).first->second;
+  return links_.try_emplace(pump_id, context_, pumps_, subscriptions_, pump_id).first->second;
 }
 
 const SignedSummary* SummaryOverlay::find_summary(NodeId pump_id) const {
@@ -47,6 +51,8 @@ void SummaryOverlay::handle_segment(NodeId origin, ByteView segment) {
   if (!message) return;
   if (const auto* fragment = std::get_if<SummaryFragment>(&message->body)) {
     handle_fragment(link, *fragment);
+  } else if (const auto* list = std::get_if<VersionList>(&message->body)) {
+    for (const VersionEntry& entry : list->entries) handle_entry(link, entry);
   } else if (const auto* request = std::get_if<AttachmentRequest>(&message->body)) {
     attachments_.handle_request(origin, *request);
   } else if (const auto* chunk = std::get_if<AttachmentChunk>(&message->body)) {
@@ -66,6 +72,63 @@ void SummaryOverlay::handle_introduction(NodeId origin, const PumpIntroduction& 
   }
   if (certificate.id == origin)
     get_or_create_link(origin).handle_introduction(introduction.is_request);
+}
+
+void SummaryOverlay::handle_entry(SummaryLink& link, const VersionEntry& entry) {
+  if (context_.is_either_revoked(entry.pump_id)) return;
+  const auto pump = pumps_.find(entry.pump_id);
+  const bool is_later = entry.version > (pump != pumps_.end() ? pump->second.get_version() : 0);
+  if (entry.pump_id == context_.identity.get_id()) {
+    // It is of an earlier boot, whose versions this one must pass.
+    if (is_later) link.request_summary(entry.pump_id);
+    return;
+  }
+  Subscription& subscription = subscriptions_[entry.pump_id];
+  if (!choose_source(entry.pump_id, subscription)) {
+    subscriptions_.erase(entry.pump_id);
+    if (is_later && entry.is_overdue) link.request_summary(entry.pump_id);
+    return;
+  }
+  if (!is_later || !entry.is_overdue || subscription.source_id == link.get_peer_id()) return;
+  const Instant now = context_.clock.get_time();
+  if (!subscription.lagging_since) subscription.lagging_since = now;
+  const bool is_probably_queued = !entry.is_urgent &&
+                                  links_.at(subscription.source_id).is_delivering() &&
+                                  now < *subscription.lagging_since + kMaxSubscriptionLag;
+  if (is_probably_queued || now < subscription.request_at) return;
+  subscription.request_at = now + link.get_timeout(0) / 2;
+  link.request_summary(entry.pump_id);
+}
+
+bool SummaryOverlay::choose_source(NodeId pump_id, Subscription& subscription) {
+  const NodeId previous_id = std::exchange(subscription.source_id, kNoNode);
+  int best_score = INT_MAX;
+  for (const auto& [peer_id, link] : links_) {
+    const auto distance = link.find_distance(pump_id);
+    if (!distance) continue;
+    const int score = *distance - (peer_id == previous_id ? *distance / 32 + kSourceHysteresis : 0);
+    if (score >= best_score) continue;
+    best_score = score;
+    subscription.source_id = peer_id;
+    subscription.distance = *distance;
+  }
+  for (const NodeId id : {previous_id, subscription.source_id}) {
+    if (previous_id != subscription.source_id && links_.contains(id))
+      links_.at(id).schedule_subscription(pump_id);
+  }
+  return subscription.source_id != kNoNode;
+}
+
+void SummaryOverlay::choose_sources() {
+  for (const auto& [id, pump] : pumps_) {
+    if (id != context_.identity.get_id()) subscriptions_.try_emplace(id);
+  }
+  for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();) {
+    const bool is_kept =
+        !context_.is_either_revoked(entry->first) && choose_source(entry->first, entry->second);
+    entry = is_kept ? std::next(entry) : subscriptions_.erase(entry);
+  }
+  for (auto& [peer_id, link] : links_) link.refresh_distances();
 }
 
 void SummaryOverlay::handle_fragment(SummaryLink& link, const SummaryFragment& fragment) {
@@ -91,6 +154,7 @@ void SummaryOverlay::store_summary(SignedSummary summary, NodeId source) {
   for (const AttachmentId& id : summary.summary.list_attachments())
     attachments_.require_content(id, source);
   pump.latest = std::move(summary);
+  if (subscriptions_.contains(pump_id)) subscriptions_.at(pump_id).lagging_since.reset();
   for (auto& [peer_id, link] : links_) link.schedule_summary(pump_id);
   run_at_ = {};
 }
@@ -109,28 +173,29 @@ void SummaryOverlay::handle_state_change() {
   std::erase_if(links_, is_revoked);
   std::erase_if(pumps_, is_revoked);
   std::erase_if(direct_links_, is_revoked);
+  choose_sources();
   for (auto& [peer_id, link] : links_) link.expedite_retries();
   run_at_ = {};
 }
 
-void SummaryOverlay::wake_paths() {
-  for (auto& [peer_id, link] : links_) link.wake_path();
+void SummaryOverlay::wake_paths(std::span<const NodeId> pump_ids) {
+  for (auto& [peer_id, link] : links_) link.wake_path(pump_ids);
   run_at_ = {};
 }
 
-std::map<NodeId, LinkRole> SummaryOverlay::choose_links() {
+std::set<NodeId> SummaryOverlay::choose_links() {
   const Instant now = context_.clock.get_time();
   std::map<NodeId, std::uint32_t> costs;
   for (const NodeId id : context_.network.list_reachable_pumps()) {
     if (!context_.is_either_revoked(id)) costs[id] = 4 * context_.network.get_route_cost(id);
   }
-  std::map<NodeId, LinkRole> roles;
+  std::set<NodeId> ids;
   for (const auto& [id, link] : links_) {
-    if (link.get_role() == LinkRole::kNone || !link.is_alive()) continue;
+    if (!link.is_selected() || !link.is_alive()) continue;
     if (const auto cost = costs.find(id); cost != costs.end()) {
       cost->second -= cost->second / 4;  // A new link starts with a list of all versions.
     } else {
-      roles[id] = LinkRole::kBackup;  // Its timeout shows whether the pump has failed.
+      ids.insert(id);  // Its timeout shows whether the pump has failed.
     }
   }
   std::vector<NodeId> candidates;
@@ -143,7 +208,7 @@ std::map<NodeId, LinkRole> SummaryOverlay::choose_links() {
   for (const NodeId id : candidates) {
     const bool is_parent = id < context_.identity.get_id() && parent_count < kParentCount;
     if (!is_parent && nearest_count >= kNearestLinkCount) continue;
-    roles[id] = is_parent && parent_count == 0 ? LinkRole::kPrimary : LinkRole::kBackup;
+    ids.insert(id);
     // The route to a dead pump can linger, and an insider can invent one.
     if (get_or_create_link(id).has_failed()) continue;
     parent_count += is_parent ? 1 : 0;
@@ -157,19 +222,20 @@ std::map<NodeId, LinkRole> SummaryOverlay::choose_links() {
     if (now >= opened_at + kDirectLinkTime && !(links_.contains(id) && links_.at(id).is_alive()))
       continue;
     context_.network.require_route(id);
-    roles.try_emplace(id, LinkRole::kBackup);
+    ids.insert(id);
   }
-  return roles;
+  return ids;
 }
 
 void SummaryOverlay::maintain_links() {
   for (auto& [id, link] : links_) {
     if (link.take_loss()) listener_.handle_link_loss(id);
   }
-  std::map<NodeId, LinkRole> roles = choose_links();
-  for (const auto& [id, role] : roles) get_or_create_link(id);
-  for (auto& [id, link] : links_) link.set_role(roles[id]);
+  const std::set<NodeId> selected_ids = choose_links();
+  for (const NodeId id : selected_ids) get_or_create_link(id);
+  for (auto& [id, link] : links_) link.set_selected(selected_ids.contains(id));
   std::erase_if(links_, [](const auto& entry) { return entry.second.is_unused(); });
+  choose_sources();
 
   std::set<AttachmentId> attachment_ids;
   for (const auto& [id, pump] : pumps_) {

@@ -1,8 +1,12 @@
 // Floods the latest signed summary of each pump to all others, over a few links for each pump.
 //
 // Each pump links to the two nearest pumps of a lower id. It has routes to the two lowest ids, so
-// those exist, and no single dead or stolen pump can split the overlay.
+// those exist, and no single dead or stolen pump can split the overlay. It subscribes to the
+// summaries of each other pump at the link of the shortest distance, so they take a shortest-path
+// tree. The other links carry only their versions, and repair what a subscription misses.
 #pragma once
+
+#include <set>
 
 #include "pump/attachment_exchange.h"
 
@@ -34,8 +38,8 @@ class SummaryOverlay {
   void open_direct_link(NodeId pump_id);
   /// A new state often means that a partition has healed.
   void handle_state_change();
-  /// Keeps the relays of the long links awake for kPathWakeTime.
-  void wake_paths();
+  /// Keeps the relays awake that the urgent summaries of `pump_ids` will pass, for kPathWakeTime.
+  void wake_paths(std::span<const NodeId> pump_ids);
   void run_timers();
   Instant get_deadline() const;
 
@@ -49,12 +53,17 @@ class SummaryOverlay {
   void handle_introduction(NodeId origin, const PumpIntroduction& introduction);
   void handle_fragment(SummaryLink& link, const SummaryFragment& fragment);
   void store_summary(SignedSummary summary, NodeId source);
-  std::map<NodeId, LinkRole> choose_links();
+  void handle_entry(SummaryLink& link, const VersionEntry& entry);
+  /// Returns false if no link offers the summaries of `pump_id`.
+  bool choose_source(NodeId pump_id, Subscription& subscription);
+  void choose_sources();
+  std::set<NodeId> choose_links();
   void maintain_links();
 
   const TransportContext& context_;
   OverlayListener& listener_;
   KnownPumps pumps_;
+  Subscriptions subscriptions_;
   SummaryLinks links_;
   AttachmentExchange attachments_{context_, links_};
   /// When each direct link was opened.

@@ -177,6 +177,7 @@ Duration SummaryPublisher::get_publish_interval() const {
 }
 
 bool SummaryPublisher::is_summary_due() const {
+  if (!is_version_due_ && freshness_.is_discovering()) return false;
   const bool has_new_fact = summary_.is_unconfirmed != context_.network.is_state_unconfirmed();
   return is_version_due_ || has_new_fact || is_table_due() || is_status_due_ ||
          freshness_.is_summary_due() ||

@@ -56,7 +56,7 @@ Seeds generate_summary_seeds() {
   seeds.add_bytes(encode_introduction({.certificate = {.id = NodeId{1}, .role = Role::kPump}}));
   seeds.add_bytes(start_confirmation_batch({}));
   for (const LinkMessage::Body& body : std::vector<LinkMessage::Body>{
-           SummaryFragment{.count = 1}, VersionList{.versions = {{NodeId{1}, 2}}},
+           SummaryFragment{.count = 1}, VersionList{.entries = {{NodeId{1}, 2}}},
            AttachmentRequest{}, AttachmentChunk{}}) {
     seeds.add_bytes(encode_link_message({1, body}));
   }

@@ -52,6 +52,78 @@ TEST_P(LargeOverlayTest, ColdStartLoadsEachLinkLightlyAndSendsNoListedTable) {
     EXPECT_TRUE(report->has_checked_table) << "pump " << to_underlying(report->pump_id);
 }
 
+TEST_P(LargeOverlayTest, ResultReachesEachPumpOnceAndAvoidsLongLinks) {
+  constexpr std::uint32_t kPumpCount = 24;
+  create_pumps(kPumpCount, 1);
+  // Pump 12 has no route to a lower id but the landmarks, which are far away.
+  FakeNetwork& network = get_pump(12).network;
+  network.route_costs[NodeId{1}] = network.route_costs[NodeId{2}] = 100;
+  network.other_pump_ids = {};
+  for (const std::uint32_t id : {1, 2, 13, 14}) network.other_pump_ids.push_back(NodeId{id});
+  for (const std::uint32_t id : {1, 2}) get_pump(id).network.route_costs[NodeId{12}] = 100;
+  run_for(150s);
+  environment.path.history.clear();
+  run_rotation(0);
+  run_for(10s);
+  EXPECT_EQ(count_outdated_copies(), 0U);
+  EXPECT_LE(count_segments(SegmentType::kSummaryFragment), kPumpCount * kPumpCount * 21 / 20);
+  for (const Datagram& datagram : environment.path.history) {
+    ASSERT_FALSE(datagram.has_type(SegmentType::kSummaryFragment) &&
+                 datagram.origin == NodeId{12} && datagram.destination <= NodeId{2});
+  }
+}
+
+TEST_P(LargeOverlayTest, OtherLinksRepairWhatASourceWithholds) {
+  create_pumps(24, 1);
+  run_for(150s);
+  for (const NodeId stolen_id : {NodeId{11}, NodeId{12}}) {
+    environment.path.settings.drop_filter = [stolen_id](const Datagram& datagram) {
+      return datagram.origin == stolen_id && datagram.has_type(SegmentType::kSummaryFragment);
+    };
+    run_rotation(0);
+    run_for(12s);
+    // Only the stolen pump's own summary is missing.
+    EXPECT_EQ(count_outdated_copies(), 23U) << "stolen pump " << to_underlying(stolen_id);
+    environment.path.settings.drop_filter = {};
+    run_for(150s);
+  }
+}
+
+/// Each summary then takes longer than the challenge timeout to cross the overlay.
+TEST_P(LargeOverlayTest, DelayedSummariesCauseNoChallenges) {
+  create_pumps(24, 1);
+  run_for(150s);
+  environment.path.settings.latency = 3s;
+  get_pump(1).exchange->get_publisher().set_host_status({.alarms = {{"disk_low"}}});
+  environment.path.history.clear();
+  run_for(120s);
+  EXPECT_TRUE(get_pump(24).get_report(kPumpId).status->host.alarms);
+  EXPECT_LE(count_segments(SegmentType::kSummaryFragment), 4 * 24U);
+}
+
+TEST_P(LargeOverlayTest, UnacknowledgedSummariesStopAtTheWindow) {
+  constexpr std::uint32_t kPumpCount = 48;
+  create_pumps(kPumpCount, 1);
+  run_for(200s);
+  environment.path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.origin == NodeId{kPumpCount};
+  };
+  for (auto& [id, pump] : pumps)
+    pump.exchange->get_publisher().set_host_status({.alarms = {{"disk_low"}}});
+  environment.path.history.clear();
+  run_for(40s);
+  std::map<NodeId, std::set<NodeId>> sent_ids;
+  for (const Datagram& datagram : environment.path.history) {
+    if (datagram.destination != NodeId{kPumpCount}) continue;
+    const ByteView bytes = datagram.bytes;
+    const auto message = parse_link_message(bytes.first(bytes.size() - kTagBytes));
+    if (const auto* fragment = std::get_if<SummaryFragment>(&message.value().body))
+      sent_ids[datagram.origin].insert(fragment->pump_id);
+  }
+  ASSERT_FALSE(sent_ids.empty());
+  for (const auto& [sender, ids] : sent_ids) EXPECT_LE(ids.size(), kLinkWindowSize);
+}
+
 TEST_P(SummaryExchangeTest, RotationTakesOneSegmentFromEachPump) {
   create_pumps(2, 2000);
   run_for(85s);
