@@ -184,7 +184,7 @@ bool Mesh::send_segment(NodeId destination, ByteView segment, SegmentPriority pr
   if (priority == SegmentPriority::kDiscardable) upward_kind = PacketKind::kDiscardable;
   forwarder_.send_packet(
       environment_.identity.is_pump() && !is_expedited ? PacketKind::kDownward : upward_kind,
-      destination, segment);
+      destination, segment, /*is_for_pump=*/get_route_cost(destination) > 0);
   return true;
 }
 

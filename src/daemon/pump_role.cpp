@@ -98,8 +98,7 @@ class PumpRole final : public NodeRole {
  private:
   void update_listed_pumps() {
     FarmRecords records = site_list_.load_changed_records();
-    if (!records.provisioned_pumps.empty())
-      node_.update_listed_pumps(records.provisioned_pumps);
+    if (!records.provisioned_pumps.empty()) node_.update_listed_pumps(records.provisioned_pumps);
   }
 
   Json list_controllers(Request& request) const {

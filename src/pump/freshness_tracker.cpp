@@ -19,7 +19,7 @@ void FreshnessTracker::add_pump(NodeId pump_id) {
   peer.received_at = context_.clock.get_time();
   peer.expected_since = peer.received_at;
   // A roll call that is still repeated reaches this pump too.
-  if (roll_call_at_ > peer.received_at - get_timeout()) {
+  if (is_roll_call_open()) {
     peer.contact.challenged_at = roll_call_at_;
     peer.challenged_at = peer.received_at;
   }
@@ -34,6 +34,11 @@ Duration FreshnessTracker::get_timeout() const {
                     kMinChallengeTimeout, kMaxChallengeTimeout);
 }
 
+bool FreshnessTracker::is_roll_call_open() const {
+  return std::max(roll_call_at_, roll_call_extended_at_) >
+         context_.clock.get_time() - get_timeout();
+}
+
 bool FreshnessTracker::is_discovering() const {
   const int pump_count = get_pump_count();
   const auto has_summary = [](const auto& entry) { return entry.second.version != 0; };
@@ -43,7 +48,10 @@ bool FreshnessTracker::is_discovering() const {
 
 void FreshnessTracker::handle_summary(const SignedSummary& summary) {
   Peer& peer = peers_.at(summary.summary.pump_id);
-  if (peer.version == 0) discovered_at_ = context_.clock.get_time();
+  if (peer.version == 0) {
+    discovered_at_ = context_.clock.get_time();
+    if (is_roll_call_open()) roll_call_extended_at_ = discovered_at_;
+  }
   if (peer.clock_id != summary.summary.clock_id) {
     peer.contact.heard_at.reset();
     peer.bound_error.reset();
@@ -100,7 +108,9 @@ void FreshnessTracker::record_challenge(Peer& peer, const SignedSummary& signed_
   const bool is_new_roll_call =
       summary.roll_call_serial != 0 &&
       std::exchange(peer.roll_call_serial, summary.roll_call_serial) != summary.roll_call_serial;
-  const bool is_new_challenge = is_named && std::exchange(peer.challenge_serial, summary.challenge_serial) != summary.challenge_serial;
+  const bool is_new_challenge =
+      is_named &&
+      std::exchange(peer.challenge_serial, summary.challenge_serial) != summary.challenge_serial;
   const bool is_new = is_new_roll_call || is_new_challenge;
   if (is_new) {
     has_new_echo_ = true;
@@ -154,7 +164,8 @@ void FreshnessTracker::run_timers() {
                             peer.challenge_count < 2;
     const Duration backoff = compute_backoff(timeout, std::max(peer.challenge_count, 1U) - 1, 1h);
     // The other pumps have probably been discovering too.
-    const auto asked_at = peer.challenged_at ? std::max(peer.challenged_at, discovered_at_) : std::nullopt;
+    const auto asked_at =
+        peer.challenged_at ? std::max(peer.challenged_at, discovered_at_) : std::nullopt;
     if (!is_exact && may_answer && asked_at <= now - backoff) {
       peer.challenged_at = now;
       ++peer.challenge_count;
@@ -175,10 +186,9 @@ void FreshnessTracker::complete_summary(Summary& summary) {
   const Duration timeout = get_timeout();
   summary.challenged_ids.clear();
   summary.echoes.clear();
-  // A later summary replaces this one at the relays, so it repeats a roll call for a while.
-  const auto is_roll_call_open = [&] { return roll_call_at_ > now - timeout; };
+  const bool was_roll_call_open = is_roll_call_open();
   for (auto& [id, peer] : peers_) {
-    if (peer.contact.challenged_at && (!is_roll_call_open() || peer.asked_at > roll_call_at_))
+    if (peer.contact.challenged_at && (!was_roll_call_open || peer.asked_at > roll_call_at_))
       summary.challenged_ids.push_back(id);
     peer.answer_due_at = std::min(peer.answer_due_at, now);
     if (now > peer.answer_due_at + timeout) peer.echo.reset();

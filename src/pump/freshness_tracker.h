@@ -45,8 +45,8 @@ class FreshnessTracker {
   /// Repeats the challenge of inexact bounds, and detects unreachable pumps.
   void run_timers();
 
-  /// True while the first summaries of the other pumps are arriving. After a start of the whole farm
-  /// each has a roll call, and one summary can answer them all.
+  /// True while the first summaries of the other pumps are arriving. After a start of the whole
+  /// farm each has a roll call, and one summary can answer them all.
   bool is_discovering() const;
   /// True if a challenge or an echo waits for a summary.
   bool is_summary_due() const { return has_new_challenge_ || has_new_echo_; }
@@ -82,6 +82,9 @@ class FreshnessTracker {
     unsigned challenge_count = 0;
   };
 
+  /// A later summary replaces an earlier one at the relays, so each repeats a roll call for a
+  /// while.
+  bool is_roll_call_open() const;
   void start_challenge(Peer& peer);
   void expect_all_pumps();
   void update_bound(Peer& peer, const Summary& summary);
@@ -94,6 +97,8 @@ class FreshnessTracker {
   std::uint8_t roll_call_serial_ = 0;
   std::uint8_t challenge_serial_ = 0;
   std::optional<Instant> roll_call_at_;
+  /// When a discovery last extended the roll call.
+  std::optional<Instant> roll_call_extended_at_;
   /// When the first summary of a pump last arrived.
   std::optional<Instant> discovered_at_;
   int listed_pump_count_ = 0;

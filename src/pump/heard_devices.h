@@ -44,8 +44,7 @@ class HeardDevices {
   void add_pump(NodeId id) { set_pump(id, id); }
   /// The last pump at which a controller has confirmed a state becomes its reporter.
   void add_controller(NodeId id, NodeId reporter, bool is_confirmed) {
-    if (find_pump(id) == kNoNode || (is_confirmed && !contains_pump(id)))
-      set_pump(id, reporter);
+    if (find_pump(id) == kNoNode || (is_confirmed && !contains_pump(id))) set_pump(id, reporter);
   }
   void add_missing_device(NodeId id) {
     if (!reporters_.find_pump(id)) set_pump(id, kNoNode);

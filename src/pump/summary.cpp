@@ -8,7 +8,7 @@ namespace {
 
 /// From the lowest bit of the flags byte.
 constexpr std::array kSummaryFlags{&Summary::is_unconfirmed, &Summary::is_urgent,
-                                   &Summary::has_table};
+                                   &Summary::has_table, &Summary::is_status_outdated};
 constexpr Duration kHoldTimeUnit = 10ms;
 
 using SummaryWriter = Writer<kMaxSummaryBytes>;

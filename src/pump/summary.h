@@ -60,6 +60,8 @@ struct Summary {
   ByteVector table_changes;
   /// A PumpStatus.
   AttachmentId status;
+  /// That status has changed, and waits for its next interval.
+  bool is_status_outdated = false;
   /// Some of the devices that the pump has heard of, and that no summary lists.
   std::vector<NodeId> missing_ids;
 

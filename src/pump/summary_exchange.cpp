@@ -152,7 +152,8 @@ void SummaryExchange::apply_status(Peer& peer, const Summary& summary) {
   if (content == nullptr) return;
   if (std::exchange(peer.status, summary.status) != summary.status)
     peer.report.status = parse_pump_status(*content);
-  if (peer.report.heard_at) peer.report.status_at = peer.report.heard_at;
+  if (peer.report.heard_at && !summary.is_status_outdated)
+    peer.report.status_at = peer.report.heard_at;
 }
 
 bool SummaryExchange::is_listed(NodeId id) const {
@@ -241,7 +242,7 @@ void SummaryExchange::wake_paths() {
       awaited_ids.push_back(id);
   }
   wake_at_ = kNever;
-  if (awaited_ids.empty() || snapshot_at_ < get_time() - kRotationRecoveryTime) return;
+  if (awaited_ids.empty() || snapshot_at_ < get_time() - overlay_.get_max_wake_time()) return;
   overlay_.wake_paths(awaited_ids);
   wake_at_ = get_time() + kPathWakeInterval;
 }

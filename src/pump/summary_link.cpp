@@ -7,7 +7,8 @@ namespace {
 
 /// Bounds the queue while the mesh takes no segment. Timeouts repeat what is dropped.
 constexpr std::size_t kMaxLinkQueueSize = 2 * kMaxPumpCount + 32;
-/// With shorter links, the paths would keep a large part of the mesh awake, for little gain.
+/// With shorter links, the paths of a flood would keep a large part of the mesh awake, for little
+/// gain.
 constexpr std::uint32_t kMinWokenRouteCost = 16;
 /// A link of this route cost has twice the weight of its hops.
 constexpr std::uint32_t kDoubleWeightRouteCost = 64;
@@ -237,7 +238,9 @@ void SummaryLink::schedule_subscription(NodeId pump_id) {
   schedule_entry(pump_id, is_source ? 0s : get_list_delay(/*is_urgent=*/true));
 }
 
-void SummaryLink::request_summary(NodeId pump_id) { schedule_entry(pump_id, {}).is_requested = true; }
+void SummaryLink::request_summary(NodeId pump_id) {
+  schedule_entry(pump_id, {}).is_requested = true;
+}
 
 void SummaryLink::refresh_distances() {
   if (const std::uint32_t cost = context_.network.get_route_cost(peer_id_)) route_cost_ = cost;
@@ -264,17 +267,19 @@ void SummaryLink::expedite_retries() {
 
 void SummaryLink::wake_path(std::span<const NodeId> pump_ids) {
   const auto is_subscribed = [this](NodeId id) { return get_peer_entry(id).is_subscribed; };
-  if (is_active() && is_alive() && queue_.empty() &&
-      context_.network.get_route_cost(peer_id_) >= kMinWokenRouteCost &&
-      (is_flooding() || std::ranges::any_of(pump_ids, is_subscribed)))
-    queue_.emplace_back();  // See Packet::wakes_path().
+  const std::uint32_t cost = context_.network.get_route_cost(peer_id_);
+  const bool is_useful = is_flooding() ? cost >= kMinWokenRouteCost
+                                       : cost > 1 && std::ranges::any_of(pump_ids, is_subscribed);
+  if (is_useful && is_active() && is_alive() && queue_.empty())
+    queue_.push_back({.is_urgent = true});  // See Packet::wakes_path().
 }
 
 Instant SummaryLink::run_timers() {
   const Instant now = get_time();
   std::erase_if(pushes_, [this](const auto& entry) {
     const auto pump = pumps_.find(entry.first);
-    return pump == pumps_.end() || get_peer_entry(entry.first).version >= pump->second.get_version();
+    return pump == pumps_.end() ||
+           get_peer_entry(entry.first).version >= pump->second.get_version();
   });
   const bool may_push = is_alive() && is_active();
   const Instant overdue_at = may_push ? schedule_overdue_entries() : kNever;
@@ -379,17 +384,17 @@ void SummaryLink::queue_summary(const KnownPump& pump) {
       .count = static_cast<std::uint8_t>(SummaryFragment::count_fragments(bytes.size()))};
   for (Reader reader(bytes); fragment.index < fragment.count; ++fragment.index) {
     fragment.content = reader.read_buffer<decltype(fragment.content)>();
-    queue_message(fragment);
+    queue_message(fragment, pump.is_urgent());
   }
 }
 
-void SummaryLink::queue_message(LinkMessage::Body body) {
-  if (prepare_codec()) queue_segment(codec_->seal_message({link_id_, std::move(body)}));
+void SummaryLink::queue_message(LinkMessage::Body body, bool is_urgent) {
+  if (prepare_codec()) queue_segment(codec_->seal_message({link_id_, std::move(body)}), is_urgent);
 }
 
-void SummaryLink::queue_segment(const Segment& segment) {
+void SummaryLink::queue_segment(const Segment& segment, bool is_urgent) {
   if (queue_.size() >= kMaxLinkQueueSize) return;
-  queue_.push_back(segment);
+  queue_.push_back({segment, is_urgent});
   consume_tokens(1);
 }
 
@@ -401,7 +406,12 @@ void SummaryLink::consume_tokens(int count) {
 }
 
 void SummaryLink::send_queued_segment() {
-  if (!context_.network.send_to_pump(peer_id_, queue_.front()) && !is_alive())
+  Network& network = context_.network;
+  const auto& [bytes, is_urgent] = queue_.front();
+  const bool is_sent = is_urgent && network.get_route_cost(peer_id_) > 0
+                           ? network.send_segment(peer_id_, bytes, SegmentPriority::kExpedited)
+                           : network.send_to_pump(peer_id_, bytes);
+  if (!is_sent && !is_alive())
     list_at_ = std::min(list_at_, get_time() + kMinSummaryTimeout);  // Nothing was transmitted.
   queue_.pop_front();
 }

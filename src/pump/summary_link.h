@@ -89,7 +89,7 @@ class SummaryLink {
 
   /// Queues the segments that are due, and returns when to call again.
   Instant run_timers();
-  void queue_message(LinkMessage::Body body);
+  void queue_message(LinkMessage::Body body, bool is_urgent = false);
   bool has_queued_segment() const { return !queue_.empty(); }
   /// Requires Network::has_segment_capacity(). Without a path, the segment is lost.
   void send_queued_segment();
@@ -105,6 +105,10 @@ class SummaryLink {
 
     bool skips_bucket() const { return due_at == Instant{}; }
   };
+  struct QueuedSegment {
+    Segment bytes;
+    bool is_urgent = false;
+  };
   struct Assembly {
     SummaryVersion version = 0;
     std::map<std::uint8_t, ByteVector> fragments;
@@ -113,7 +117,8 @@ class SummaryLink {
   Instant get_time() const { return context_.clock.get_time(); }
   bool is_active() const { return is_selected_ || (is_selected_by_peer_ && is_alive()); }
   Duration estimate_round_trip() const;
-  /// Grows faster than the route's cost, so that summaries prefer several short links to a long one.
+  /// Grows faster than the route's cost, so that summaries prefer several short links to a long
+  /// one.
   std::uint32_t get_weight() const;
   OverlayDistance compute_offered_distance(NodeId pump_id) const;
   const VersionEntry& get_peer_entry(NodeId pump_id) const;
@@ -126,7 +131,7 @@ class SummaryLink {
   void handle_entry(const VersionEntry& entry);
   /// Sets the time of the first attempt, for a new summary or after a change of is_pushed().
   void start_push(NodeId pump_id);
-  void queue_segment(const Segment& segment);
+  void queue_segment(const Segment& segment, bool is_urgent = false);
   void consume_tokens(int count);
   bool prepare_codec();
   void restart_link();
@@ -165,7 +170,7 @@ class SummaryLink {
   std::map<NodeId, VersionEntry> unlisted_entries_;
   /// When the next VersionList is due.
   Instant list_at_ = kNever;
-  std::deque<Segment> queue_;
+  std::deque<QueuedSegment> queue_;
   /// When the token bucket of segments is full again.
   Instant bucket_full_at_{};
   /// The earliest time for the next urgent summary.

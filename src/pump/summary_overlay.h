@@ -40,6 +40,10 @@ class SummaryOverlay {
   void handle_state_change();
   /// Keeps the relays awake that the urgent summaries of `pump_ids` will pass, for kPathWakeTime.
   void wake_paths(std::span<const NodeId> pump_ids);
+  /// How long after a state change that is worthwhile. A failed pump costs all of this time.
+  Duration get_max_wake_time() const {
+    return pumps_.size() <= kMaxFloodingPumpCount ? kRotationRecoveryTime : kMaxResultTime;
+  }
   void run_timers();
   Instant get_deadline() const;
 

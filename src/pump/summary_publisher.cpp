@@ -155,7 +155,7 @@ void SummaryPublisher::refresh_status() {
   const bool has_host_change = host_status_ != status_.host;
   if (is_status_due_ || (get_time() < status_at_ && !has_host_change)) return;
   status_at_ = get_time() + freshness_.get_pump_count() * kStatusIntervalPerPump;
-  is_status_due_ = build_status() != status_;
+  is_status_due_ = summary_.is_status_outdated || build_status() != status_;
 }
 
 bool SummaryPublisher::is_table_due() const {
@@ -188,10 +188,10 @@ void SummaryPublisher::run_timers() {
   const Instant now = get_time();
   if (now >= refresh_at_) {
     refresh_table();
-    refresh_status();
   } else if (now >= poll_at_) {
     poll_confirmations();
   }
+  refresh_status();
   publish_at_ = kNever;
   if (!overlay_.has_live_link() || !(is_result_due_ || is_summary_due())) return;
   // An operator's order limits the rate of results.
@@ -243,7 +243,9 @@ void SummaryPublisher::attach_table() {
     changes = encode_table_changes(patched_table_, table_);
   }
   change_size_ = changes.size();
-  summary_.has_table = changes.size() <= kMaxInlineChangeBytes;
+  // The first summary crosses each link with an introduction, and all others wait for it.
+  const bool is_short = fragment_count_ == 0 && !is_table_due();
+  summary_.has_table = changes.size() <= (is_short ? kMaxStableChangeBytes : kMaxInlineChangeBytes);
   if (!summary_.has_table) {
     changes.clear();
   } else if (changes.size() <= max_size) {
@@ -254,8 +256,10 @@ void SummaryPublisher::attach_table() {
 void SummaryPublisher::publish_summary() {
   refresh_table();
   attach_table();
+  PumpStatus status = build_status();
+  summary_.is_status_outdated = !is_status_due_ && status != status_;
   if (std::exchange(is_status_due_, false)) {
-    status_ = build_status();
+    status_ = std::move(status);
     summary_.status = overlay_.get_attachments().add_content(encode_pump_status(status_));
   }
   published_at_ = get_time();

@@ -312,6 +312,21 @@ TEST_P(SummaryExchangeTest, SilentControllersAndTheStatusReachEveryPump) {
             get_pump(5).exchange->get_publisher().build_status());
 }
 
+TEST_P(SummaryExchangeTest, FrequentChallengesNeitherFreezeNorRedateTheStatus) {
+  create_pumps(2, 1);
+  get_pump(2).status.controller_count = 2;
+  run_for(101s);
+  const Instant changed_at = environment.now;
+  get_pump(2).status.controller_count = 4;
+  for (int step = 0; step < 50; ++step) {
+    get_pump(1).exchange->challenge_pumps(environment.now);
+    run_for(300ms);
+    const PumpReport report = get_pump(1).get_report(NodeId{2});
+    ASSERT_TRUE(report.status.value().controller_count == 4 || report.status_at <= changed_at);
+  }
+  EXPECT_EQ(get_pump(1).get_report(NodeId{2}).status.value().controller_count, 4U);
+}
+
 TEST_P(SummaryExchangeTest, CopiesConvergeDespiteLossReorderingAndRestarts) {
   create_pumps(4, 600);
   environment.path.settings = {.jitter = 3s, .loss_probability = 0.2, .duplicate_probability = 0.2};

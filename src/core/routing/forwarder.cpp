@@ -54,9 +54,9 @@ Forwarder::Forwarder(Environment& environment, Links& links, Confirmer& confirme
                                                         {to_bytes("fieldmesh1 duplicates")}))
                       .read_u64()) {}
 
-void Forwarder::send_packet(PacketKind kind, NodeId destination, ByteView body) {
+void Forwarder::send_packet(PacketKind kind, NodeId destination, ByteView body, bool is_for_pump) {
   const bool is_urgent = kind == PacketKind::kExpedited && environment_.identity.is_pump();
-  if (is_urgent) kind = PacketKind::kDownward;
+  if (is_urgent && !is_for_pump) kind = PacketKind::kDownward;
   // The retry of a handshake repeats its bytes, and the original may not have left yet.
   if (std::ranges::any_of(queue_, [&](const QueuedPacket& queued) {
         return queued.state == State::kReady && queued.packet.destination == destination &&
@@ -186,13 +186,22 @@ bool Forwarder::refuse_route_check(const Packet& packet) {
 
 NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
   // Under load, a failure usually means a busy neighbour, and a longer path takes its airtime.
-  const bool allows_longer_path = !queue_.has_backlog() && !links_.scheduler.is_congested();
+  // But the results of a rotation travel in trains, and a loss burst would stall a whole one.
+  const bool allows_longer_path =
+      (!queue_.has_backlog() && !links_.scheduler.is_congested()) || is_result_packet(packet, now);
   return next_hops_.choose_next_hop(packet, now, allows_longer_path);
+}
+
+bool Forwarder::is_result_packet(const Packet& packet, Instant now) const {
+  if (now >= results_end_at_) return false;
+  return packet.wakes_path() ||
+         (packet.kind == PacketKind::kExpedited && !get_route_check_type(packet.body) &&
+          next_hops_.get_own_rank(packet.origin) != kInfiniteCost);
 }
 
 void Forwarder::wake_path(const Packet& packet, Neighbor& neighbor) {
   const Instant now = environment_.get_time();
-  if (!packet.wakes_path() || now >= recovery_ends_at_) return;
+  if (!is_result_packet(packet, now)) return;
   links_.duty_cycle.keep_awake(kPathWakeTime);
   neighbor.awake_until =
       std::max(neighbor.awake_until, now + kPathWakeTime - environment_.get_hop_time());
@@ -262,7 +271,7 @@ void Forwarder::handle_link_change(const LinkEvent& event) {
 
 void Forwarder::handle_state_change() {
   retry_marker_.handle_state_change();
-  recovery_ends_at_ = environment_.get_time() + kRotationRecoveryTime;
+  results_end_at_ = environment_.get_time() + kMaxResultTime;
   // A packet in flight stays until its result arrives, which indexes the burst.
   queue_.erase_if([this](const QueuedPacket& queued) {
     return queued.state != State::kInFlight && is_revoked(queued.packet);

@@ -33,8 +33,9 @@ class Forwarder final : public FrameSource {
             PacketInspector& inspector, std::span<QueuedPacket> storage);
 
   const PacketQueue& get_queue() const { return queue_; }
-  /// Queues a packet of this node. Requires PacketQueue::has_own_capacity().
-  void send_packet(PacketKind kind, NodeId destination, ByteView body);
+  /// Queues a packet of this node. Requires PacketQueue::has_own_capacity(). A pump's expedited
+  /// packet takes the reverse path, unless `is_for_pump`.
+  void send_packet(PacketKind kind, NodeId destination, ByteView body, bool is_for_pump = false);
   /// Returns such a packet for the caller to send.
   Packet create_packet(PacketKind kind, NodeId destination, ByteView body);
   /// As Network::report_timeout().
@@ -60,6 +61,8 @@ class Forwarder final : public FrameSource {
   NextHop choose_next_hop(const Packet& packet, Instant now) const;
   bool is_revoked(const Packet& packet) const;
   /// If `packet` wakes its path, this node and `neighbor`, which have exchanged it, stay awake.
+  /// True if `packet` has the summary that completes the latest rotation, or wakes its path.
+  bool is_result_packet(const Packet& packet, Instant now) const;
   void wake_path(const Packet& packet, Neighbor& neighbor);
   /// `packet` has come back from the detour through `sender`.
   void handle_returned_packet(Packet& packet, Neighbor& sender);
@@ -103,7 +106,7 @@ class Forwarder final : public FrameSource {
   int last_turn_ = 0;
   Instant backlog_started_at_{};
   Instant backlog_seen_at_{};
-  Instant recovery_ends_at_{};
+  Instant results_end_at_{};
   DuplicateFilter duplicates_;
 };
 
