@@ -99,6 +99,18 @@ TEST_F(ForwarderTest, BacklogWaitsForAFailingLink) {
   EXPECT_EQ(forwarder.get_transmit_deadline(), child.quality.get_retry_time());
 }
 
+TEST_F(ForwarderTest, PathOfAResultLeavesAFailingLinkDespiteABacklog) {
+  fail_child_link();
+  queue_packets(6);
+  forwarder.send_packet(PacketKind::kDownward, child.id, {});
+  forwarder.transmit_next(relay.get_time());
+  ASSERT_TRUE(links.transmitter.is_idle());
+  forwarder.handle_state_change();
+  forwarder.transmit_next(relay.get_time());
+  ASSERT_FALSE(links.transmitter.is_idle());
+  EXPECT_EQ(relay.get_last_request().destination, common.id);
+}
+
 TEST_F(ForwarderTest, RetryOnAFailingLinkWaitsBehindPacketsForOtherLinks) {
   queue_packets(1);
   mesh.run_for(1ms);
