@@ -41,7 +41,8 @@ each sent three pages to date their readings. A standby's copies now wait for no
 170 control segments a second just before the traffic of the cold start.
 
 A valve campaign found a standby that had lost its record and solicited the controller for ever. Answering every solicitation of a standby also failed the messages that wait there
-for a new identity file, which four black-box tests forbid. The pump now asks for the exchange only if it holds nothing but closes.
+for a new identity file, which four black-box tests forbid. The pump now asks for the exchange only if it holds a close and no open.
+At first a queued message prevented that too, so a close beside it never got an outcome, against V4 (`InvariantsHoldWithFailover`, seed 14201980). Such a message now fails with the close.
 
 The 260 s of [the earlier entry](shared-overload.md) did not recur on seed 1 of `pump_failure`: `baf11e8c` took 103 s there.
 

@@ -289,8 +289,9 @@ Instant CommandDispatcher::send_next_segment(PumpSession& session) {
     std::ignore = context_.network.send_segment(controller, Bytes<1>{to_underlying(type)},
                                                 SegmentPriority::kExpedited);
     // A pump without a record may be a standby that has lost it. The page that this causes ends
-    // the close. It would also fail other commands, which may be waiting for a new identity file.
-    if (!session.get_record() && session.get_sender().get_queued_count() == 0 &&
+    // the close. It also fails the other commands, which may be waiting for a new identity file, so
+    // it is deferred until each open has expired. A message never expires.
+    if (!session.get_record() && valve.get_sender().has_queued_close() &&
         !valve.get_sender().has_queued_open()) {
       std::ignore = context_.network.send_segment(controller,
                                                   Bytes<1>{to_underlying(SegmentType::kDownValve)},

@@ -194,6 +194,14 @@ TEST_F(FailoverTest, StandbyWithoutARecordLearnsThatItIsNotTheOwner) {
   EXPECT_EQ(standby.transport->get_message_state(kControllerId, *id), MessageState::kFailed);
 }
 
+TEST_F(FailoverTest, QueuedMessageDoesNotWithholdTheOutcomeOfAStandbysClose) {
+  standby.send_messages(1);
+  const auto id = standby.transport->send_valve_command(kControllerId, kCloseCommand);
+  ASSERT_TRUE(id);
+  run_for(1min);
+  EXPECT_EQ(standby.transport->get_message_state(kControllerId, *id), MessageState::kFailed);
+}
+
 TEST_F(FailoverTest, SecondStandbyReplacesASilentOne) {
   path.unreachable_ids = {kPumpId};
   send_readings(3);
