@@ -238,18 +238,32 @@ RC_GTEST_PROP(FlashMessageStoreTest, MatchesModelUnderFaults, ()) {
     flash.schedule_power_loss(*rc::gen::inRange(0, 1000));
     flash.inject_io_errors(*rc::gen::inRange(0, 500), *rc::gen::inRange(0, 8));
     std::vector<MessageStoreModel> possible_models;  // A failed write can still be durable.
+    // That of the first queued message. It is written in place, so later writes do not void it.
+    MessageState failed_completion = MessageState::kQueued;
     while (!flash.has_lost_power()) {
       const auto action = static_cast<Action>(*rc::gen::element(0, 0, 0, 1, 2, 3, 4, 4, 5));
       MessageStoreModel next = model;
       const bool is_accepted =
           next.apply_action(store, action, *rc::gen::element(0, 1, 3, 32, 200));
+      if (next.first_queued != model.first_queued) {
+        if (is_accepted)
+          failed_completion = MessageState::kQueued;
+        else if (failed_completion == MessageState::kQueued)
+          failed_completion = next.outbox[model.first_queued].state;
+      }
       (is_accepted ? model : possible_models.emplace_back()) = std::move(next);
       store.step_maintenance();
       RC_ASSERT(model.find_difference(store, 1).empty());
     }
     flash.cycle_power(*rc::gen::arbitrary<std::uint64_t>());
     const FlashMessageStore loaded(flash);
-    for (const MessageStoreModel& possible : possible_models) {
+    const std::size_t first_queued = model.first_queued;
+    possible_models.push_back(model);
+    for (MessageStoreModel& possible : possible_models) {
+      if (possible.find_difference(loaded, 200).empty()) model = possible;
+      if (failed_completion == MessageState::kQueued || possible.first_queued != first_queued)
+        continue;
+      possible.outbox[possible.first_queued++].state = failed_completion;
       if (possible.find_difference(loaded, 200).empty()) model = possible;
     }
     const std::string difference = model.find_difference(loaded, 200);
