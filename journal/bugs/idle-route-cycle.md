@@ -47,4 +47,9 @@ and each node that gets it queries its next hops at once. That does not wait for
 only a missed beacon causes a query. The price: a cycle of more than 15 hops can last 53 s, and a dead idle next hop is noticed 24 s later.
 
 **Tests.** `test_loop_on_an_unused_route_ends_within_30_s`, `test_loop_on_a_weak_link_ends_within_30_s`, `test_loop_beside_a_yard_ends_within_30_s`,
-`test_long_loop_in_a_settled_mesh_ends_within_30_s` and `IdleNextHopsAreRarelyQueried`.
+`test_long_loop_in_steady_state_ends_within_30_s` and `IdleNextHopsAreRarelyQueried`.
+
+**Fourth fix: next hops that are selected after the warning.** Seed 20 of the yard's test failed once the version number in the device reports had changed the run.
+A trace showed that a node had passed the warning on, and 10 ms later selected the next hop that closed the cycle. That hop was warned 24 s later, by chance.
+For 30 s after it passes a warning on, a node now also queries each next hop that it selects. A booted node needs no such rule, because each of its new sessions reports the restart.
+The fault is rare: none of the seeds 21 to 260 had shown it. In the random seeds 1 to 12, 7 runs are unchanged, and the others send 9% fewer to 4% more frames. `RestartWarningTest` fails without the fix.

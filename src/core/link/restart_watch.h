@@ -28,7 +28,15 @@ class RestartWatch {
     if (radius == 1 || (radius <= radius_ + 1 && now < announced_until_ + kHoldTime)) return;
     radius_ = static_cast<std::uint8_t>(radius - 1);
     announced_until_ = now + kRelayTime;
+    repeated_until_ = now + kBootTime;
     is_announcement_due_ = true;
+  }
+  /// Returns true if a next hop that is selected at `now` must be queried, because it has missed
+  /// the last announcement and can complete a cycle. Statuses then carry the radius again.
+  bool repeat_announcement(Instant now) {
+    if (now >= repeated_until_) return false;
+    announced_until_ = std::max(announced_until_, now + kRelayTime);
+    return true;
   }
 
  private:
@@ -41,6 +49,8 @@ class RestartWatch {
   static constexpr Duration kWatchTime = kBootTime + kHoldTime + 30s;
 
   Instant announced_until_{kBootTime};
+  /// Zero for this node's own boot, which each new session reports.
+  Instant repeated_until_{};
   Instant active_until_{kWatchTime};
   std::uint8_t radius_ = kMaxRadius;
   bool is_announcement_due_ = false;

@@ -292,7 +292,13 @@ void Router::update_route(Route& route) {
   const bool was_reachable = route.is_reachable();
   const Cost previous_cost = route.cost;
   const RouteSequence previous_sequence = route.distance.get_sequence();
+  const NeighborIndex previous_next_hop = route.next_hop;
   table_.select_next_hop(route);
+  if (route.is_reachable() && (!was_reachable || route.next_hop != previous_next_hop) &&
+      environment_.is_low_power() &&
+      links_.restart_watch.repeat_announcement(environment_.get_time())) {
+    monitor_.verify_link(route.next_hop);
+  }
 
   if (route.is_reachable() != was_reachable) {
     route.request_count = 0;

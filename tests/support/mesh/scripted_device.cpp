@@ -67,6 +67,7 @@ void ScriptedDevice::handle_frame(const ReceivedFrame& received) {
   if (!opened) return;
   if (is_packet) return handle_packet(*sender, parse_packet(opened->payload).value());
   const auto status = parse_status(opened->payload);
+  if (status) received_restart_radius = status->restart_radius;
   if (status && status->is_query) querying_neighbors_.insert(sender->index);
 }
 

@@ -37,6 +37,8 @@ class ScriptedDevice final : public TestDevice, private Observer {
 
   std::size_t started_session_count = 0;
   std::vector<Packet> received_packets;
+  /// The restart radius of the last status that has arrived.
+  std::uint8_t received_restart_radius = 0;
 
  private:
   void handle_frame(const ReceivedFrame& received) override;
