@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "host/file.h"
-#include "pump_store/database_files.h"
+#include "pump_store/database_checks.h"
 
 namespace fieldmesh::daemon {
 namespace {

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "pump_store/database_checks.h"
 #include "pump_store/database_files.h"
 
 namespace fieldmesh {

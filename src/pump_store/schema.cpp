@@ -1,6 +1,7 @@
 #include "pump_store/schema.h"
 
 #include "host/file.h"
+#include "pump_store/database_checks.h"
 #include "pump_store/database_files.h"
 #include "pump_store/range_migration.h"
 

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include "host/file.h"
-#include "pump_store/database_files.h"
+#include "pump_store/database_checks.h"
 #include "station/service_error.h"
 
 namespace fieldmesh::station {

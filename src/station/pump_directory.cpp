@@ -6,7 +6,7 @@
 #include "client/protocol_json.h"
 #include "host/json_document.h"
 #include "host/text.h"
-#include "pump_store/database_files.h"
+#include "pump_store/database_checks.h"
 #include "pump_store/schema.h"
 #include "pump_store/system_wall_clock.h"
 

@@ -5,8 +5,7 @@
 #include <optional>
 #include <tl/expected.hpp>
 
-#include "core/base/static_vector.h"
-#include "core/platform/flash.h"
+#include "core/storage/record_format.h"
 
 namespace fieldmesh {
 
@@ -29,95 +28,7 @@ constexpr std::size_t get_min_retained_page_count(FlashRegion region) {
 /// could be completed by the chunks of the one after it.
 inline constexpr std::size_t kHeadReferenceBytes = 4;
 
-/// Page sequence number * kFlashPageBytes + offset in the page. It increases along the log.
-using LogPosition = std::uint64_t;
-
-inline constexpr std::size_t kMaxRecordPayloadBytes = 250;
-inline constexpr std::size_t kRecordHeaderBytes = 2;  // Type and payload size.
-inline constexpr std::size_t kPageHeaderBytes = 12;
-/// The word that commits a message's record. It follows the record once that is durable.
-inline constexpr std::size_t kCommitMarkerBytes = kFlashWordBytes;
-/// The value of a commit marker's status byte until RecordLog::write_marker_status().
-inline constexpr std::uint8_t kInitialMarkerStatus = 0xFF;
-inline constexpr std::size_t kPageCapacityBytes = kFlashPageBytes - kPageHeaderBytes;
-
-constexpr std::uint32_t get_page(LogPosition position) {
-  return static_cast<std::uint32_t>(position / kFlashPageBytes);
-}
-
-constexpr LogPosition get_page_begin(std::uint32_t page) {
-  return LogPosition{page} * kFlashPageBytes;
-}
-
-constexpr std::size_t round_up_to_word(std::size_t size) {
-  return (size + kFlashWordBytes - 1) / kFlashWordBytes * kFlashWordBytes;
-}
-
-/// The size in flash, with header, padding and checksum.
-constexpr std::size_t get_record_bytes(std::size_t payload_bytes) {
-  return round_up_to_word(kRecordHeaderBytes + payload_bytes) + sizeof(std::uint32_t);
-}
-
-/// The position of a record appended to a log that ends at `end`. A record never spans pages.
-constexpr LogPosition get_append_position(LogPosition end, std::size_t payload_bytes) {
-  const LogPosition remaining = (kFlashPageBytes - end % kFlashPageBytes) % kFlashPageBytes;
-  return get_record_bytes(payload_bytes) <= remaining ? end : end + remaining + kPageHeaderBytes;
-}
-
-/// Part of the stored format. 0x00 (wiped) and 0xFF (erased) are never types.
-enum class RecordType : std::uint8_t {
-  kPageHeader = 1,
-  kEpochKey = 2,
-  kOrderHead = 3,
-  kOrderChunk = 4,
-  kOutboxMessage = 5,
-  kOutboxCompletion = 6,
-  kInboxMessage = 7,
-  kInboxCheckpoint = 8,
-  kInboxRelativeMessage = 9,
-  kBootCount = 10,
-  kRevokedPumps = 11,
-  kRequestTags = 12,
-  kIdSums = 13,
-  kHolderLedger = 14,
-  kSeriesHistory = 15,
-  kSpilledLedger = 17,
-  kInboxTaggedMessage = 18,
-  /// Versions up to 0.3.0 have also written the types 16, 19 and 20, which are ignored.
-  kSettings = 21,
-  kLast = kSettings,
-};
-
-struct Record {
-  LogPosition position = 0;
-  RecordType type{};
-  ByteBuffer<kMaxRecordPayloadBytes> payload;
-  bool has_commit_marker = false;
-
-  LogPosition get_end() const {
-    return position + get_record_bytes(payload.size()) +
-           (has_commit_marker ? kCommitMarkerBytes : 0);
-  }
-};
-
 enum class LogError : std::uint8_t { kFull, kIoFailure, kUnsupportedVersion, kOutcomeUnknown };
-
-/// Returns the size of the shortest word-aligned prefix of a page after which all is erased.
-std::size_t measure_written_bytes(Flash& flash, std::size_t page_index);
-/// Returns the logical page for which the first intact record of `physical_page` was written,
-/// unless none starts before `end_offset` or the page is discarded.
-std::optional<std::size_t> find_logical_page(Flash& flash, std::size_t physical_page,
-                                             std::size_t end_offset);
-/// Returns the logical page for which the first intact record of `physical_page` was written,
-/// even if the page is discarded.
-std::optional<std::size_t> find_record_owner(Flash& flash, std::size_t physical_page);
-/// Returns the first intact record for `logical_page` in `page_index` at or after `offset`, and
-/// advances `offset` past it.
-std::optional<Record> find_page_record(Flash& flash, std::size_t page_index,
-                                       std::size_t logical_page, std::size_t& offset);
-bool has_intact_header(Flash& flash, std::size_t logical_page);
-/// Blocks for a whole durable erase. Returns false on an I/O error.
-[[nodiscard]] bool erase_page(Flash& flash, std::size_t page_index);
 
 class RecordLog {
  public:
