@@ -51,7 +51,7 @@ class Authority {
 
   /// Later orders seal their final key for some of `pumps`. Without a pump they name no final key.
   void set_pumps(SealReceivers pumps) { final_key_issuer_.set_pumps(std::move(pumps)); }
-  /// The same for the pumps in `sites` that are not spares.
+  /// Calls set_pumps() with the pumps in `sites` that are not spares.
   void set_pump_sites(std::span<const Site> sites);
   /// Returns the final key of the ledger's state.
   FinalKey derive_final_key() const { return final_key_issuer_.derive_key(crypto_, ledger_); }

@@ -23,7 +23,7 @@ struct NodeRecords {
 /// a duty key within its delegation.
 [[nodiscard]] Result<NodeRecords> adopt_order_list(const std::filesystem::path& path,
                                                    AuthorityState& state);
-/// The same, but adds only the delegations and the duty orders.
+/// As adopt_order_list(), but adds only the delegations and the duty orders.
 [[nodiscard]] Result<NodeRecords> adopt_duty_orders(const std::filesystem::path& path,
                                                     AuthorityState& state);
 

@@ -278,7 +278,7 @@ Site SiteRegistry::remove_last_device(Site& site) {
   site.id = site.replaced_ids.back();
   site.replaced_ids.pop_back();
   site.public_key.reset();
-  site.revoked_count_at_issue = 0;  // That of the earlier device is unknown.
+  site.revoked_count_at_issue = 0;  // The earlier device's count is unknown.
   site.issue_day = site.replaced_issue_days.empty() ? 0 : site.replaced_issue_days.back();
   if (!site.replaced_issue_days.empty()) site.replaced_issue_days.pop_back();
   const auto is_removed = [&](const FormerSite& former) { return former.device == removed.id; };

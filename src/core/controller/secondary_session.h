@@ -145,7 +145,7 @@ class SecondarySession final : private ControlSource {
   Instant standby_switch_at_{};
   /// ValveRequest::serial of an unanswered request of a pump that is no standby.
   std::optional<std::uint64_t> refused_serial_;
-  /// That of the current standby's last session.
+  /// The disk generation in the current standby's last session.
   std::optional<DiskGeneration> standby_disk_generation_;
   StaticVector<LeftStandby, kMaxStandbyCount> left_standbys_;
   std::uint32_t answer_count_ = 0;

@@ -182,11 +182,6 @@ static_assert(OrderLayout::count_extension_bytes(2) == OrderLayout::kMaxExtensio
               "every head has room for two seals");
 static_assert(OrderLayout(kMaxDutyIdCount, OrderLayout::kDutyHeaderBytes).get_chunk_count() == 1);
 
-inline constexpr std::size_t kMaxOrderBytes =
-    OrderLayout(OrderLayout::kMaxWordCount, OrderLayout::kMaxHeaderBytes,
-                OrderLayout::kMaxExtensionBytes)
-        .get_total_size();
-
 enum class OrderError : std::uint8_t {
   kTruncated,
   kMalformed,

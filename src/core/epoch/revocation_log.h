@@ -54,7 +54,8 @@ class RevocationLog {
   /// True while the state lacks an order that the node has verified: one that is corrupt, or that
   /// could not be stored. The node must then hold no key, and only fetch orders.
   bool has_lost_orders() const { return has_lost_orders_; }
-  /// The same, or the node has stopped waiting for a corrupt order that has not returned.
+  /// True if has_lost_orders(), or if the node has stopped waiting for a corrupt order that has not
+  /// returned.
   bool is_missing_orders() const { return has_lost_orders_ || has_lost_ids_ || has_awaited_ids(); }
   /// True if `id` is revoked, or if the checksum proves that a corrupt order revokes it.
   bool is_excluded(NodeId id) const { return is_revoked(id) || tracker_.is_lost_id(id); }

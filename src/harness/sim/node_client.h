@@ -70,7 +70,7 @@ class NodeClient final : public Observer {
   /// so it must not capture `this`.
   template <typename Report>
   void emit_report(Report report);
-  /// The same from inside an effect.
+  /// As emit_report(), from inside an effect.
   template <typename Report>
   void submit_report(Report report);
 

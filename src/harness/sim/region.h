@@ -124,7 +124,7 @@ class Region final : private radio::MediumListener {
   const bool is_whole_field_;
   std::unordered_map<NodeIndex, LocalIndex> local_indices_;
   std::vector<std::vector<Mirror>> mirrors_;  // Of each own node.
-  std::vector<bool> is_mirrored_;             // The same, small enough to stay in the cache.
+  std::vector<bool> is_mirrored_;             // Summarizes `mirrors_`, and fits in the cache.
   /// The regions whose signals reach this one, or that its signals reach.
   std::vector<const Region*> neighbors_;
   /// One for each region whose signals reach this one.

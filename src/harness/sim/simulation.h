@@ -78,7 +78,7 @@ class Simulation {
   World world_;
   std::deque<radio::Tap> taps_;
   std::unique_ptr<NeighborNetwork> neighbor_network_;
-  /// That of the neighbour network is the last.
+  /// The region of the neighbour network is the last.
   Regions regions_;
   /// Each region is the task of its index, and one more task delivers the reports. These regions
   /// wait for that task, because it changes what their thieves read.
