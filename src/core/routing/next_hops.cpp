@@ -18,7 +18,6 @@ constexpr Cost kSaltedSpreadCost = kMaxAlternateCost;
 constexpr Cost kSleepingHopCost = 3 * kUnitCost;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
-constexpr int kMaxReceiptBackoffCount = 4;
 
 bool needs_detour(const Neighbor& neighbor, Flow flow, Instant now) {
   return !neighbor.accepts_traffic(now, flow) &&
@@ -49,14 +48,7 @@ NextHop NextHops::choose_next_hop(const Packet& packet, Instant now,
 }
 
 NextHop NextHops::choose_receipt_hop(NodeId controller_id, Instant now) const {
-  NextHop hop = choose_direct(find_downward_neighbor(controller_id), kReceiptFlow, now);
-  if (hop.link == nullptr || hop.link->get_failure_count() == 0) return hop;
-  // Most repeated failures are loss bursts. A receipt can wait for their end, which saves charge.
-  const auto failure_count = static_cast<int>(hop.link->get_failure_count());
-  hop.retry_at +=
-      2 * std::min(failure_count, kMaxReceiptBackoffCount) * environment_.get_wake_time();
-  if (hop.retry_at > now) hop.neighbor = nullptr;
-  return hop;
+  return choose_direct(find_downward_neighbor(controller_id), kReceiptFlow, now);
 }
 
 int NextHops::compute_loaded_cost_limit(const Route& route, Flow flow, Instant now) const {

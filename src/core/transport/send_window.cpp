@@ -13,6 +13,11 @@ constexpr Duration kTargetDelay = 2s;
 constexpr int kCongestedLossRoundTrips = 4;
 /// Before the first round trip. A restarted pump has to search for the path of each retry.
 constexpr Duration kInitialTimeout = 3s;
+/// In low power, a reading and its receipt take up to this many route estimates on a lossy route:
+/// relays hold the receipt, and it waits out each loss burst on its one reverse path.
+constexpr int kReceiptRouteEstimates = 2;
+/// The limit of that allowance. A lost reading is then still repeated within 30 s.
+constexpr Duration kMaxReceiptTimeout = 20s;
 
 }  // namespace
 
@@ -132,19 +137,24 @@ Instant SendWindow::compute_deadline() const {
   timeout = std::min(timeout, kMinRetransmitTimeout + context_.network.get_receipt_delay() / 4 +
                                   3 * std::ranges::min(latest_round_trips_) / 2);
   if (smoothed_round_trip_ == Duration::zero()) timeout = kInitialTimeout;
+  const bool is_pump = context_.identity.is_pump();
+  const bool awaits_held_receipt = !is_pump && context_.network.is_low_power();
+  const Duration route_estimate = context_.network.estimate_round_trip(context_.pump_id);
+  // The last round trips may be those of control segments, which are not held.
+  if (awaits_held_receipt) timeout = std::max(timeout, kReceiptRouteEstimates * route_estimate);
   // The measured round trips include the long holds of receipts, which a rotation suspends. The
   // pump may have changed its state some seconds earlier.
   if (context_.clock.get_time() < path_converges_at_ - kRotationRecoveryTime / 2) {
-    timeout = std::min(timeout, kMinRetransmitTimeout +
-                                    context_.network.estimate_round_trip(context_.pump_id) / 4);
+    timeout = std::min(timeout, kMinRetransmitTimeout + route_estimate / 4);
   }
   // A controller is answered by receipts, which the mesh may hold.
-  if (!context_.identity.is_pump()) timeout += context_.network.get_receipt_delay();
+  if (!is_pump) timeout += context_.network.get_receipt_delay();
   // The mesh needs two timeouts to route around a dead relay, and traffic should follow at once.
   const unsigned backoff_count = std::max(timeout_count_, 1U) - 1;
   // A controller's retries are discardable, so they need not wait for a long round trip.
-  const Duration limit = context_.identity.is_pump() ? scale_interval(context_.get_max_timeout())
-                                                     : context_.get_max_timeout();
+  Duration limit =
+      is_pump ? scale_interval(context_.get_max_timeout()) : context_.get_max_timeout();
+  if (awaits_held_receipt) limit = std::max(limit, std::min(timeout, kMaxReceiptTimeout));
   timeout = compute_backoff(timeout, backoff_count, limit);
   return context_.clock.get_time() + context_.add_jitter(timeout);
 }

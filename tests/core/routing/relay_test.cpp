@@ -120,6 +120,20 @@ TEST(Relay, SendsAReceiptAgainOnlyIfAConfirmationLacksIt) {
   }
 }
 
+TEST(Relay, SendsAReceiptSoonAfterALossBurst) {
+  RelayMesh test(PowerMode::kLow);
+  ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
+  ReceiptBatch batch{.origin = kMeshPumpId};
+  batch.receipts.push_back({test.child.id});
+  test.mesh.disconnect_devices(test.relay.id, test.child.id);
+  parent.send_frame(test.relay, FrameType::kReceipts, encode_receipt_batch(batch));
+  test.mesh.run_for(250ms);
+  test.mesh.connect_devices(test.relay.id, test.child.id);
+  test.mesh.sent_frames.clear();
+  test.mesh.run_for(100ms);
+  EXPECT_EQ(test.count_relay_frames(FrameType::kReceipts), 1U);
+}
+
 TEST(Relay, LosesNoDownwardPacketInALossBurstThatMakesTheLinkSuspect) {
   RelayMesh test(PowerMode::kLow);
   ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);

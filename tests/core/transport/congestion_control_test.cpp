@@ -70,6 +70,22 @@ TEST_F(SendWindowTest, FirstTimeoutAllowsForAPathSearch) {
   EXPECT_GE(window.get_deadline(), controller.get_time() + 3s);
 }
 
+TEST_F(SendWindowTest, TimeoutAllowsForAReceiptOnALongRouteOnlyInLowPower) {
+  path.settings.route_cost = 70;
+  path.settings.receipt_delay = 4s;
+  const auto measure_timeout = [this] {
+    window.clear_in_flight();
+    window.record_round_trip(1s);
+    window.record_send();
+    return window.get_deadline() - controller.get_time();
+  };
+  EXPECT_GE(measure_timeout(), 18s);
+  path.settings.route_cost = 200;
+  EXPECT_LE(measure_timeout(), 25s);
+  path.settings.is_low_power = false;
+  EXPECT_LT(measure_timeout(), 10s);
+}
+
 TEST_F(SendWindowTest, NewReadingsArriveWhileAllAnswersAreLost) {
   path.settings.drop_filter = drop_downward;
   for (MessageNumber count = 1; count <= 20; ++count) {
