@@ -22,6 +22,8 @@ constexpr int kMaxSampleMultiplier = 4;
 constexpr std::uint16_t kUrgentBackoffSlotCount = 8;
 /// After this many failures, a neighbour that should be awake is strobed at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
+/// A controller's CPU seals the frames of its next burst within this time.
+constexpr Duration kBurstPreparationTime = 8ms;
 
 }  // namespace
 
@@ -118,7 +120,7 @@ bool DutyCycle::record_result(Neighbor& neighbor, const TransmitResult& result) 
   if (scheduler_.is_saturated()) stay_awake_for_exchange();
   if (result.receiver) record_report(neighbor, *result.receiver);
   const Instant now = environment_.get_time();
-  const Instant burst_end = now + environment_.get_contention_time() / 2;
+  const Instant burst_end = now + environment_.get_contention_time() / 2 + kBurstPreparationTime;
   if (result.acknowledged_count >= kMaxBurstFrameCount) {
     neighbor.awake_until = std::max(neighbor.awake_until, burst_end);
   } else if (was_assumed_awake && !result.answered_at &&
@@ -274,7 +276,8 @@ void DutyCycle::record_reception(Instant received_at) {
     burst_started_at_ = received_at;
     burst_frame_count_ = 0;
   }
-  if (++burst_frame_count_ >= kMaxBurstFrameCount) keep_awake(environment_.get_contention_time());
+  if (++burst_frame_count_ >= kMaxBurstFrameCount)
+    keep_awake(environment_.get_contention_time() + 2 * kBurstPreparationTime);
 }
 
 void DutyCycle::keep_awake(Duration duration) {

@@ -10,9 +10,6 @@
 
 namespace fieldmesh {
 
-/// An alternate that adds more than this is worse than waiting for the selected next hop.
-inline constexpr Cost kMaxAlternateCost = 3 * kUnitCost;
-
 /// Zero up to a load level that falls with the square of the battery's charge. It then approaches
 /// 255 without reaching it, so that two overloaded relays still differ.
 int compute_overload_cost(std::uint8_t level, PowerSupply supply);

@@ -60,6 +60,8 @@ bool RouteTable::record_advert(Route& route, NeighborIndex neighbor, const Route
   if (!adverts_[get_index(route)].store_advert(neighbor, advert, route.next_hop)) return false;
   advertisers_.insert(neighbor);
   return neighbor == route.next_hop || !route.requesters.empty() ||
+         get_advertised_distance(route, route.next_hop).get_sequence() >
+             route.distance.get_sequence() ||
          advert.distance.get_epoch() > route.distance.get_epoch() ||
          get_cost_via(route, neighbor) + kHysteresis < route.cost;
 }
@@ -104,9 +106,35 @@ void RouteTable::select_next_hop(Route& route) {
   route.cost = get_cost_via(route, route.next_hop);
   route.was_reachable = true;
 
-  const Distance next_hop = get_advertised_distance(route, route.next_hop);
-  const Distance distance(next_hop.get_sequence(), route.cost);
+  const Distance distance(choose_sequence(route), route.cost);
   if (distance.is_better_than(route.distance)) route.distance = distance;
+}
+
+RouteSequence RouteTable::choose_sequence(const Route& route) const {
+  RouteSequence sequence = get_advertised_distance(route, route.next_hop).get_sequence();
+  if (sequence == route.distance.get_sequence() || !route.requesters.empty() ||
+      get_epoch(sequence) != route.distance.get_epoch()) {
+    return sequence;
+  }
+  // A higher number would make the alternates unfeasible until their next beacons.
+  for (const NeighborIndex neighbor : find_nearer(route)) {
+    const Distance advertised = get_advertised_distance(route, neighbor);
+    if (advertised.is_better_than(route.distance))
+      sequence = std::min(sequence, advertised.get_sequence());
+  }
+  return sequence;
+}
+
+NeighborSet RouteTable::find_nearer(const Route& route) const {
+  NeighborSet result;
+  for (const NeighborIndex neighbor :
+       find_advertisers(route, get_first_sequence(route.distance.get_epoch()))) {
+    if (get_advertised_distance(route, neighbor).get_rank() < route.distance.get_rank() &&
+        get_cost_via(route, neighbor) <= route.cost + kMaxAlternateCost) {
+      result.insert(neighbor);
+    }
+  }
+  return result;
 }
 
 NeighborSet RouteTable::find_advertisers(const Route& route) const {

@@ -9,6 +9,9 @@ namespace fieldmesh {
 /// A link of 9 dB or less, or one that needs two transmissions per frame.
 inline constexpr Cost kWeakLinkCost = 2 * kUnitCost;
 
+/// An alternate that adds more than this is worse than waiting for the selected next hop.
+inline constexpr Cost kMaxAlternateCost = 3 * kUnitCost;
+
 /// After a withdrawal, an advert of the same number is no reason for a new link for this long.
 inline constexpr Duration kObsoleteAdvertTime = 16s;
 
@@ -106,6 +109,9 @@ class RouteTable {
   NeighborSet find_advertisers(const Route& route, RouteSequence sequence) const {
     return find_feasible(route, {sequence, kInfiniteCost});
   }
+  /// The advertisers in the route's epoch that add at most kMaxAlternateCost, and that would be
+  /// feasible if they had the node's sequence number.
+  NeighborSet find_nearer(const Route& route) const;
   std::optional<NeighborIndex> find_cheapest(const Route& route, NeighborSet candidates) const;
   Cost get_cost_via(const Route& route, NeighborIndex neighbor) const;
   Distance get_advertised_distance(const Route& route, NeighborIndex neighbor) const {
@@ -117,6 +123,9 @@ class RouteTable {
   }
 
  private:
+  /// Returns the sequence number for the node's own distance, at most that of its next hop.
+  RouteSequence choose_sequence(const Route& route) const;
+
   NeighborSet advertisers_;
   PerNeighbor<Cost> link_costs_{};
   StaticVector<Route, kRouteCapacity> routes_;

@@ -196,6 +196,7 @@ void Router::validate_hop(const Neighbor& sender, const Packet& packet) {
   Route* route = table_.find_route(packet.destination);
   if (route == nullptr) return advertiser_.send_retraction(sender.index, packet.destination);
   mark_in_use(*route);
+  count_relayed_packet(*route);
 
   const bool is_rank_inverted = packet.is_sequence_odd == is_sequence_odd(route->distance) &&
                                 packet.rank <= route->distance.get_rank();

@@ -46,7 +46,7 @@ class Router final : public FrameSource {
 
   Instant run_timers(Instant now);
   Instant get_transmit_deadline() const override {
-    return std::min(earliest_request_at_, poll_at_);
+    return alternate_pump_id_ != kNoNode ? Instant{} : std::min(earliest_request_at_, poll_at_);
   }
   void transmit_next(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
@@ -90,6 +90,10 @@ class Router final : public FrameSource {
   /// beacons may be lost, so it may have the route; otherwise it sends an update once it has one.
   void transmit_poll(Instant now);
   void schedule_poll(Instant deadline) { poll_at_ = std::min(poll_at_, deadline); }
+  void count_relayed_packet(const Route& route);
+  /// Asks one neighbour for the node's own sequence number, which makes it an alternate next hop.
+  /// The answer to a route request leaves that number only on a single path.
+  void request_alternate(Instant now);
   void announce_reachability(const Route& route);
   /// Sends updates to the neighbours whose routes still cross a marginal link.
   void announce_shortcut(const Route& route);
@@ -146,6 +150,10 @@ class Router final : public FrameSource {
   Advertiser& advertiser_;
   SuspicionTable& suspicions_;
   NeighborSet awaiting_first_update_;
+  /// The route for request_alternate(), or kNoNode.
+  NodeId alternate_pump_id_{};
+  std::uint16_t relayed_count_ = 0;
+  bool is_requesting_alternate_ = false;
   bool is_sending_poll_ = false;
   bool is_sending_keep_request_ = false;
   RateLimiter<kTransitRequestRate> transit_request_budget_;

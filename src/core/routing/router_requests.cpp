@@ -12,6 +12,9 @@ constexpr Duration kMaxRequestDelay = 32s;
 constexpr Duration kWithdrawalSpreadTime = 6s;
 /// The count then alternates between this and the one below.
 constexpr int kMaxRequestCount = 16;
+/// A relay with fewer feasible next hops requests one more per this many relayed packets.
+constexpr std::size_t kSufficientNextHopCount = 4;
+constexpr int kPacketsPerAlternateRequest = 16;
 
 }  // namespace
 
@@ -27,6 +30,11 @@ void Router::handle_request(const Neighbor& sender, const RouteRequest& request)
   }
   route->requesters.insert(sender.index);
   if (is_own(*route)) return schedule_sequence(limit_requested_sequence(request.sequence));
+  // The node may have kept an earlier number than its next hop's.
+  if (route->is_reachable() &&
+      table_.get_advertised_distance(*route, route->next_hop).get_sequence() >= request.sequence) {
+    return update_route(*route);
+  }
   // The children of a dead relay ask each other, and each would otherwise wait its own timeout.
   report_next_hop_failures(route->pump_id, Evidence::kRouteRequest);
 
@@ -137,8 +145,31 @@ void Router::transmit_poll(Instant now) {
   }
 }
 
+void Router::count_relayed_packet(const Route& route) {
+  if (++relayed_count_ < kPacketsPerAlternateRequest) return;
+  relayed_count_ = 0;
+  alternate_pump_id_ = route.pump_id;
+}
+
+void Router::request_alternate(Instant now) {
+  const Route* route = table_.find_route(std::exchange(alternate_pump_id_, kNoNode));
+  if (route == nullptr || !route->is_reachable()) return;
+  const NeighborSet nearer = table_.find_nearer(*route);
+  const NeighborSet outdated = nearer - table_.find_feasible(*route, route->distance);
+  if (nearer.size() - outdated.size() >= kSufficientNextHopCount) return;
+  // At random, because the cheapest may never answer.
+  const auto target = outdated.find_minimum([&](NeighborIndex index) {
+    return table_.get_cost_via(*route, index) + environment_.draw_index(kMaxAlternateCost);
+  });
+  if (!target || !links_.neighbors[*target].accepts_traffic(now)) return;
+  links_.send_frame(links_.neighbors[*target], FrameType::kRouteRequest,
+                    encode_route_request({route->pump_id, route->distance.get_sequence()}));
+}
+
 void Router::transmit_next(Instant now) {
   is_sending_keep_request_ = false;
+  is_requesting_alternate_ = now < std::min(earliest_request_at_, poll_at_);
+  if (is_requesting_alternate_) return request_alternate(now);
   is_sending_poll_ = now < earliest_request_at_;
   if (is_sending_poll_) return transmit_poll(now);
   auto* deadline = std::ranges::min_element(request_deadlines_);
@@ -206,6 +237,7 @@ void Router::transmit_next(Instant now) {
 }
 
 void Router::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
+  if (is_requesting_alternate_) return;
   Route& route = table_.get_routes()[requesting_route_index_];
   // Requests precede packets, so immediate retries would block the queue on a busy channel.
   const Duration delay = links_.scheduler.get_queueing_delay() / 2;

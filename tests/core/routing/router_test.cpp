@@ -68,6 +68,39 @@ TEST_F(RouterTest, RequestWaitsOutABackoffInsteadOfTakingAFarLongerRoute) {
     EXPECT_NE(parse_frame(frame).value().header.destination, distant.id);
 }
 
+class AlternateRequestTest : public RouterTest {
+ protected:
+  AlternateRequestTest() {
+    const RouteAdverts adverts(
+        std::array{RouteAdvert{kMeshPumpId, {RouteSequence{2}, kParentRank}, kParentRank}});
+    parent.send_frame(relay, FrameType::kRouteUpdate, encode_route_adverts(adverts));
+    mesh.run_for(100ms);
+    mesh.sent_frames.clear();
+    child.send_frame(relay, FrameType::kRouteRequest,
+                     encode_route_request({kMeshPumpId, RouteSequence{2}}));
+    mesh.run_for(100ms);
+  }
+
+  ScriptedDevice& parent = add_parent(relay, kParentRank);
+  ScriptedDevice& alternate = add_parent(relay, kParentRank);
+};
+
+TEST_F(AlternateRequestTest, RelayAnswersWithTheNumberOfItsNextHopAtOnce) {
+  EXPECT_EQ(count_relay_frames(FrameType::kRouteUpdate), 1U);
+  EXPECT_EQ(count_relay_frames(FrameType::kRouteRequest), 0U);
+}
+
+TEST_F(AlternateRequestTest, BusyRelayRequestsItsNumberFromAnOutdatedAlternate) {
+  for (int count = 0; count < 40; ++count) {
+    send_upward_packet();
+    mesh.run_for(10ms);
+  }
+  const auto requests = mesh.find_sent_frames(FrameType::kRouteRequest, relay.id);
+  EXPECT_EQ(requests.size(), 2U);
+  for (const FrameBuffer& frame : requests)
+    EXPECT_EQ(parse_frame(frame).value().header.destination, alternate.id);
+}
+
 TEST_F(RouterTest, OnlyRequestsForOtherPumpsHaveARateLimit) {
   ScriptedDevice& parent = add_parent(relay, kParentRank);
   advertise_route(parent, relay, kParentRank, kParentRank, kOtherPumpId);

@@ -57,6 +57,18 @@ TEST(RouteTable, IgnoresASmallGainAndFailsOverToAFeasibleAlternate) {
   EXPECT_EQ(node.route.cost, 47);
 }
 
+TEST(RouteTable, TakesANewSequenceNumberOnceItsAlternatesHaveIt) {
+  RoutingNode node;
+  node.receive_advert(0, {RouteSequence{1}, 32}, 32);
+  node.receive_advert(1, {RouteSequence{1}, 40}, 40);
+  node.receive_advert(0, {RouteSequence{2}, 32}, 32);
+  EXPECT_EQ(node.table.find_feasible(node.route, node.route.distance).size(), 2U);
+  node.receive_advert(1, {RouteSequence{2}, 40}, 40);
+  EXPECT_EQ(node.route.distance.get_sequence(), RouteSequence{2});
+  node.receive_advert(0, {get_first_sequence(Epoch{1}), 32}, 32);
+  EXPECT_EQ(node.route.distance.get_epoch(), Epoch{1});
+}
+
 TEST(AdvertSet, FullSequenceTableDropsTheLowestNumberOtherThanThatOfTheNextHop) {
   constexpr NeighborIndex kNextHop = 0;
   constexpr NeighborIndex kExtra = AdvertSet::kSequenceCapacity;
