@@ -18,6 +18,8 @@ constexpr Cost kSaltedSpreadCost = kMaxAlternateCost;
 constexpr Cost kSleepingHopCost = 3 * kUnitCost;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
+/// From this many failures, a backlog takes a parallel path instead of waiting out a loss burst.
+constexpr unsigned kLossBurstFailureCount = 2;
 
 bool needs_detour(const Neighbor& neighbor, Flow flow, Instant now) {
   return !neighbor.accepts_traffic(now, flow) &&
@@ -58,7 +60,8 @@ int NextHops::compute_loaded_cost_limit(const Route& route, Flow flow, Instant n
   // A relay's one radio limits a path long before the air does, so its excess takes a parallel one.
   int limit = route.cost + kMaxAlternateCost;
   for (const NeighborIndex index : routes_.find_feasible(route, route.distance)) {
-    if (!neighbors_[index].quality.is_refusing(flow, now))
+    const LinkQuality& link = neighbors_[index].quality;
+    if (!link.is_refusing(flow, now) && link.get_failure_count() < kLossBurstFailureCount)
       limit = std::min(limit, routes_.get_cost_via(route, index) + tolerance);
   }
   return limit;

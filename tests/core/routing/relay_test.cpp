@@ -198,6 +198,25 @@ TEST(Relay, BacklogTakesAWideAlternateWhileItsNextHopRefuses) {
   EXPECT_THAT(list_forwarded_destinations(alternate), testing::SizeIs(40));
 }
 
+TEST(Relay, BacklogTakesAWideAlternateDuringALossBurst) {
+  RelayMesh test;
+  const ScriptedDevice& selected = test.add_parent(test.relay, kParentRank);
+  const ScriptedDevice& alternate = test.add_parent(test.relay, kParentRank, 2 * kUnitCost);
+  test.mesh.run_for(60s);
+  test.mesh.disconnect_devices(test.relay.id, selected.id);
+  for (int count = 0; count < 40; ++count) test.send_upward_packet();
+  test.mesh.run_for(300ms);  // The failing link is not suspect yet.
+  EXPECT_THAT(list_forwarded_destinations(alternate), testing::SizeIs(40));
+}
+
+TEST(Relay, StaysAwakeWhileTheSenderOfABurstSealsTheNext) {
+  RelayMesh test(PowerMode::kLow);
+  test.add_parent(test.relay, kParentRank);
+  test.mesh.run_for(2 * kBootAwakeTime);
+  for (std::size_t count = 0; count < kMaxUnicastFrameCount; ++count) test.send_upward_packet();
+  EXPECT_GT(test.relay.listen_settings.continuous_until, test.relay.get_time() + 10ms);
+}
+
 TEST(Relay, ExpeditedPacketPassesABacklog) {
   RelayMesh test;
   const ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
