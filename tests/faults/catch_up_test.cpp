@@ -66,10 +66,12 @@ TEST_P(CatchUpHeavyTest, OrderLogCompactsUnderTraffic) {
   EXPECT_GT(wear.order_byte_count, kOrderRegion.page_count * kFlashPageBytes);
 }
 
-TEST_P(CatchUpHeavyTest, FullOrderLogFetchesCompactingOrder) {
+/// Returns true if the controller has rejected an order because its log was full.
+bool run_compaction_of_full_log(PowerMode power_mode, std::uint64_t seed) {
   constexpr NodeId kController{2};
   constexpr std::uint32_t kOrderCount = kMaxStoredOrderCount;
-  FaultScenario scenario(GetParam(), 2, 1);
+  FaultScenario scenario(power_mode, 2, 1);
+  scenario.seed = seed;
   FaultMesh mesh(scenario);
   // An authority without its ledger, as from a backup, never compacts by itself.
   const auto submit_revocation = [&](const NodeIds& ids) {
@@ -85,8 +87,16 @@ TEST_P(CatchUpHeavyTest, FullOrderLogFetchesCompactingOrder) {
   submit_revocation(ids);
   submit_revocation({NodeId{9000}});
   mesh.simulation.run_until(90s);
-  EXPECT_GT(mesh.get_drop_count(kController, DropReason::kBadOrder), 0U);
   mesh.expect_common_key(kOrderCount + 1);
+  return mesh.get_drop_count(kController, DropReason::kBadOrder) > 0;
+}
+
+TEST_P(CatchUpHeavyTest, FullOrderLogFetchesCompactingOrder) {
+  // A controller that gets the compacting order first rejects nothing, so one seed may not suffice.
+  bool has_rejected_order = false;
+  for (std::uint64_t seed = 1; seed <= 4 && !has_rejected_order; ++seed)
+    has_rejected_order = run_compaction_of_full_log(GetParam(), seed);
+  EXPECT_TRUE(has_rejected_order);
 }
 
 TEST_P(CatchUpHeavyTest, EmptyDisksFetchALongHistoryAndTheThiefStaysOut) {
