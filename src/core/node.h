@@ -3,6 +3,8 @@
 // A node is single-threaded and never calls its host except through Platform and Observer. After
 // construction and after every non-const call, the host calls run_timers(), and calls it again
 // no later than the instant that it returned.
+//
+// See docs/architecture.md.
 #pragma once
 
 #include <optional>

@@ -3,6 +3,8 @@
 // merged with each other.
 //
 // Nothing is repeated: any later segment confirms the state too, and the pump asks for one.
+//
+// See docs/summaries.md#confirmations.
 #pragma once
 
 #include "core/transport/controller_session.h"

@@ -6,6 +6,8 @@
 //
 // All three are broadcasts. A node that misses one asks a neighbour (OrderFetcher, OrderServer).
 // This class hands each received frame to those parts.
+//
+// See docs/epochs.md.
 #pragma once
 
 #include "core/epoch/key_disseminator.h"

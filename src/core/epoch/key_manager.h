@@ -1,4 +1,5 @@
 // The epoch rules: applies orders, and generates, adopts, replaces and retires keys.
+// See docs/epochs.md#rules.
 #pragma once
 
 #include "core/epoch/key_store.h"

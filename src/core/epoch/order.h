@@ -22,6 +22,8 @@
 //
 // A delegation and a duty order (OrderKind) have no ids and no table. A serial 2 and a word count 2
 // follow their flags, and their words are a Delegation and the pumps' ids, or the revoked ids.
+//
+// See docs/credentials.md#order.
 #pragma once
 
 #include <algorithm>

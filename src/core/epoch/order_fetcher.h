@@ -6,6 +6,8 @@
 //
 // A source may hold hundreds of orders that the node's state covers. The node scans past them with
 // a cursor, and a limited number of such requests cause no backoff.
+//
+// See docs/epochs.md#catch-up.
 #pragma once
 
 #include "core/epoch/order_messages.h"

@@ -1,5 +1,6 @@
 // A fixed-size lower bound on a revocation state. It outlives the orders that prove the state, so a
 // node can tell that it lacks one that was corrupted or could not be written.
+// See docs/storage.md#the-floor.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,5 @@
 // The root's signed statement of a device's id, role and public key.
+// See docs/credentials.md#certificate.
 #pragma once
 
 #include <optional>

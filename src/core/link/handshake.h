@@ -11,6 +11,8 @@
 // changes no state, and a replayed reply or confirmation fails its tag. A node ignores a hello or
 // reply that names its own session. So a hello can be sent on any suspicion, and a forged one
 // cannot make two nodes replace a session that they share.
+//
+// See docs/links.md#handshake.
 #pragma once
 
 #include "core/link/hello_throttle.h"

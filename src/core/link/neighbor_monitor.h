@@ -12,6 +12,8 @@
 //
 // Evidence only raises the phase. Beside these timers, one probe timer serves the links that the
 // node requires and does not have.
+//
+// See docs/links.md#liveness.
 #pragma once
 
 #include "core/link/handshake.h"

@@ -1,5 +1,6 @@
 // Decides which layer sends next, how hard its frames contend, and how long a link waits after a
 // failure. It alone measures the occupancy of the control channel and the density of neighbours.
+// See docs/links.md#scheduling.
 #pragma once
 
 #include "core/environment.h"

@@ -1,4 +1,5 @@
 // Sends route adverts: in beacons on a Trickle timer, and by unicast to neighbours that wait.
+// See docs/routing.md#beacon-timing.
 #pragma once
 
 #include "core/epoch/revocation_log.h"

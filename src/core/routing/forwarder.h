@@ -1,4 +1,4 @@
-// Relays packets hop by hop.
+// Relays packets hop by hop. See docs/forwarding.md.
 #pragma once
 
 #include "core/link/confirmer.h"

@@ -3,6 +3,8 @@
 // Backpressure: the radio refuses a flow that has its share of the queue. The share holds a whole
 // loss burst at the full load, or each burst on a chain of links would stop all of them.
 // Congestion: a flow whose packets wait for long takes no discardable ones.
+//
+// See docs/forwarding.md#congestion.
 #pragma once
 
 #include "core/base/span_vector.h"

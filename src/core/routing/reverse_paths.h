@@ -3,6 +3,8 @@
 //
 // Each step along a path leads to an entry from a newer packet, or from an earlier hop of the same
 // one. So paths have no loops if a packet turns back at a broken link, or a few others overtake it.
+//
+// See docs/routing.md#reverse-paths.
 #pragma once
 
 #include <optional>

@@ -8,6 +8,8 @@
 // The mesh delays and reorders far more often than it loses, except around a change of the path.
 // Messages from that time are suspect: they are retried early, and any overtaking proves their
 // loss.
+//
+// See docs/transport.md#congestion-control.
 #pragma once
 
 #include <array>

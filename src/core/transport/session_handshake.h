@@ -5,6 +5,8 @@
 //   reply  <- e, ee, se, s, es
 //
 // A hello proves nothing, so the pump uses the keys only after a segment has arrived under them.
+//
+// See docs/transport.md#sessions.
 #pragma once
 
 #include <optional>

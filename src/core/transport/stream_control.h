@@ -3,6 +3,8 @@
 // A controller has one position: the id of the only message that it will store next. A request
 // moves the position by compare-and-swap and closes the stream that it leaves. A closed stream
 // reopens only from its end on, so no request causes a duplicate.
+//
+// See docs/transport.md#messages-to-a-controller.
 #pragma once
 
 #include <optional>

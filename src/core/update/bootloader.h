@@ -2,6 +2,8 @@
 //
 // Each boot derives its next step from the flash alone, and no step destroys the last intact copy
 // of the confirmed image. So a power cut at any write only repeats work. It never touches the data.
+//
+// See docs/updates.md#activation-on-a-controller.
 #pragma once
 
 #include "core/update/program_store.h"

@@ -2,6 +2,8 @@
 //
 // It opens only for a limited time and only within one boot: without a wall clock, a controller
 // cannot tell how long a restart took. A close needs no write, and has no deadline.
+//
+// See docs/valves.md.
 #pragma once
 
 #include <array>
