@@ -5,45 +5,52 @@ which shares no code with `src/harness`. It then also wrote the fixes of round 1
 
 ## Promises
 
+This is the list for 0.4.0. The names are those that the checker prints. A mode in brackets is the only one that exercises the row.
+[The invariants' entry](invariants-on-real-processes.md#checks) defines the checks of readings and valves. The rounds below use the names of their time.
+
 | Source | Promise | Checks |
 | --- | --- | --- |
 | Brief | An acknowledgement follows durable storage, and the message survives any crash | `acknowledged_stored`; `durability` reads the inbox again after each restart |
-| Brief | No duplicates; send order | `once_in_order`, `integrity` |
-| Brief | A node never again accepts or routes through a node that it knows is revoked | `revoked_excluded`, on sends, deliveries, next hops and the stored ids after each restart |
+| Brief | No duplicates; send order | `once_in_order`, `integrity`, `message_id` |
+| Brief | A node never again accepts, forwards for or routes through a node that it knows is revoked | `revoked_excluded`, `revoked_forwarded`, `revoked_queued` |
 | Brief | The thief does not get the new key | `key_withheld` |
 | Brief | An epoch never falls | `epoch_monotonic`, per disk |
 | Brief | Connected nodes adopt within 60 s of a revocation or heal | `adoption_deadline`, `key_agreement` |
 | Brief | Traffic keeps flowing | `traffic_flows`, with the deadlines of `docs/reports.md` |
 | Brief | Frames have at most 250 bytes | `frame_size`, from a scenario's report |
-| Docs | Only the operator changes an epoch | `orders_authentic` |
-| Docs | An accepted message fails only after a lost disk or a revocation | `no_loss` |
-| Docs | A pump that lost its disk is refilled | `pump_refill` |
-| Docs | A valve opens only before the expiry and for the duration; a close or restart closes it | `valve_closed`, `valve_open`, `valve_outcome` |
-| Docs | A controller closes its valve when it learns of its own revocation | `valve_closed`, from round 3 |
-| Docs | A node with an old or empty disk exchanges no new message with a revoked node | `catch_up`, from round 3 |
-| Docs | A retry with the same `request_id` returns the stored command, also after a restart | `request_id`, from round 3 |
-| Docs | A message id never names two payloads | `message_id`, from round 3 |
-| Docs | Valve commands share one ordered stream with other commands | `once_in_order`, from round 3 |
-| Docs | An altered order is refused | `orders_authentic`, from round 3 |
-| Docs | A corrupt page header loses no message, order or key | Every check, with no exemption for that restart, from round 5 |
-| Docs | A pump fails the commands queued for a revoked controller. A controller withholds its readings from a revoked pump; before round 10 it failed them. | `revoked_queued`, from round 5; `revoked_excluded` |
-| Brief | Nothing is forwarded to a revoked node once all running nodes know | `revoked_forwarded`, from round 5 |
-| Docs | An overloaded pump's controllers yield, so a nearby pump within its capacity keeps its deadlines | The harness's `traffic_flows`, and latencies against a daemon without pacing, from round 7 |
-| Docs | Discarded pages never return, and newer pages are kept whatever their headers read | Random damage to the store alone, from round 7: see [test reviews](test-reviews.md#changes-from-06a17fe-to-48693de) |
-| Docs | A command sent behind its request keeps its order and arrives once | `once_in_order`, across pump restarts |
-| Docs | A confirmed submit is on the flash of the named neighbours and survives the death of its node. An isolated node confirms none. | `submit_confirmed`, `submit_survives`, `submit_available`, from round 10 |
-| Docs | A lockout "Yes" is true, and comes once the faults end | `lockout_true`, `lockout_completes`, from round 10 |
-| Docs | A moved controller reports to its new pump, in order and without loss, also if it was off. Its clients need no change. | `move_applied`, and every check of messages, from round 10 |
-| Docs | An open that a later close cancelled has no effect, and a close never expires | `valve_closed`, `valve_outcome`, from round 10 |
-| Docs | A full disk, inbox or outbox refuses or delays, and loses nothing. A refused message never arrives. An outbox refuses only at its stated size, and an inbox evicts nothing unread. | `traffic_flows`, `integrity`, `durability`, from round 12 |
-| Docs | A close gets through a full inbox and a failing disk at either end. A move or its pump's revocation closes a valve. | `valve_closed`, from round 12 |
-| Docs | A pump shows a valve's true position, or `unknown` | `valve_position`, from round 12 |
-| Docs | A revoked pump's successor gets its queued and its acknowledged readings. A controller obeys only its current pump. | `traffic_flows`, `pump_refill`, `move_applied`, from round 12 |
-| Docs | SIGKILL is safe at any instant, and a client can resume | `availability` |
-| Docs | The formats of the history and the report | `format`, `report` |
+| Orders | Only the operator changes an epoch, and an altered order is refused | `orders_authentic` |
+| Orders | A confirmed submit survives the death of its node. An isolated node confirms none. | `submit_confirmed`, `submit_survives`, `submit_available` (`orders`) |
+| Orders | A lockout "Yes" is true, and comes once the faults end | `lockout_true`, `lockout_completes` |
+| Orders | A node with an old or empty disk exchanges no new message with a revoked node. A pump that starts among a minority serves nobody, but closes valves. | `catch_up`, `safe_start` |
+| Duty key | Its order locks out a thief like the root's, reaches a pump that has lost its disk, and can be taken over | The checks of the brief and of orders (`failover`) |
+| Readings | An accepted message fails only after a lost disk or a revocation. A pump that lost its disk, or a successor, is refilled. | `no_loss`, `R5`, `reading_copied` |
+| Readings | Coverage is true, and a loss raises an alarm | `R1`, `R2`, `coverage_stored`, `coverage_holder`, `loss_reported`, `false_alarm` |
+| Readings | A cursor skips nothing, and a merged export has each reading once | `cursor`, `export`, `send_time` |
+| Readings | A full disk, inbox or outbox refuses or delays, and loses nothing. So does a corrupt page header. | `traffic_flows`, `integrity`, `durability` (`capacity`, `headers`) |
+| Moves | A moved controller reports to its new pump, in order and without loss, and obeys only that one | `move_applied`, and every check of messages |
+| Valves | V1 to V4; an open keeps its expiry and duration; states and positions are true; a retry gets the stored command | `V1` to `V4`, `valve_*`, `request_id` |
+| Failover | A dead pump's controllers report to a standby within 120 s. The standby closes their valves, also after their return, and the pump ends with every reading. | `failover`, `valve_closed`, `acknowledged_stored`, `R5` (`failover`) |
+| Settings | Either end restores the other's lost disk, and every change arrives | `settings` (`failover`) |
+| Farm status | Each pump shows every other one, with its key and exactly its open valves, once the faults end | `farm_status` |
+| Programs | P1 to P4, also after a pause, a standby's close or a lost disk | `P1` to `P4` (`programs`) |
+| Programs | The timetable is fixed, each result is true, a valve without a fault is watered, and a failure raises the alarm | `program_timetable`, `program_result`, `program_waters`, `program_ends`, `program_alarm` (`programs`) |
+| Programs | The irrigation export has each opening, and an exact row has its times | `irrigation_export` (`programs`) |
+| Updates | Only a signed image is installed, once on each disk, on a selected node, and with its valve closed | `update_authentic`, `update_once`, `update_selected`, `update_valve` (`updates`) |
+| Updates | Every node catches up, a restart repeats at most 4 KiB, and the states and the pump's counts are true | `update_installed`, `update_durable`, `update_state`, `update_progress` (`updates`) |
+| Updates | A revoked node gets no part of an image or activation | `update_withheld` (`updates`) |
+| Interfaces | SIGKILL is safe at any instant, and a client can resume. The history and the report have their formats. | `availability`, `format`, `report` |
 
-Clients cannot see frames, so this check does **not** cover wraps, frames under stale or retired keys,
-nonce reuse, or secrecy against a recording.
+These promises have no check here. The last column names what covers them.
+
+| Promise | Why not | Covered by |
+| --- | --- | --- |
+| Wraps, frames under stale or retired keys, nonce reuse, secrecy against a recording | Clients cannot see frames. | The simulator's checks in `docs/promises.md` |
+| Power loss | SIGKILL keeps unsynced writes. | `tests/faults`, and the runs on several hosts below |
+| The bootloader's swap, trial and revert; an update across protocol versions | Daemons have an installer instead. | `bootloader_test.cpp`, `test_firmware_update.py` |
+| A duty key's limit, a stolen or cancelled one | The checker computes epochs from one key's orders. | `spec/duty_key.pml`, the fuzz target `duty`, `test_duty_key.py` |
+| Programs across clock steps and daylight saving time; the daemon's `--max-open` | All processes share the host's clock. | `test_programs.py` |
+| The ages, silent controllers and batteries of the farm's status; `pump_unreachable` | Only the final status is compared. | `test_farm_status.py` |
+| MQTT, named tokens, alarm commands, retention | The runs use the socket and HTTP queries. | The black-box tests of the station |
 
 ## Method
 

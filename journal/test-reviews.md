@@ -314,3 +314,19 @@ A second reviewer, who had written none of them, compared each with its promise.
 Each tightening has a test. The recorded history of seed 2051, with 157 backfilled readings, still passes. Both
 checkers pass four simulations of a revoked borrower (779 backfilled readings), `--random 189839` and 75 fresh
 random seeds, the random fields with `--no-deadlines`.
+
+## Changes for 0.4.0
+
+The reviewer had written none of the product or of these tests.
+
+| Change | Verdict |
+| --- | --- |
+| 1513acce: tests wait until a paused station has stopped | Accepted. `waitid` returns once every thread has stopped, so the hazard is now certain instead of likely. No assertion, limit or workload has changed. |
+| b5bc3033: the forwarded greeting has another host's `host_boot` instead of none | Accepted. That is what a forwarded socket really delivers, and the client must still ignore `accepted_us`. The delays and assertions are unchanged. |
+| ea212bee: the remaining pauses wait too, and a directory is erased without a race | Accepted. Only the set-up has changed. |
+| 9a3f6d72: the crossing duty order's expected failure becomes a test | Accepted, and stricter: it requires "Yes" and the thief's other key after restarts, where the old one would have taken "Unknown". |
+| 9a3f6d72: the old cases of a cancellation now void the key, and a plain cancellation is no longer refused | Accepted. A void key has the old semantics and keeps the old assertions, and the retired key has new tests. The merge test has 225 seeds instead of 150, and also requires equal ids. |
+| 9a3f6d72: `secrecy` skips a report of epoch 0 that the node's next event retires | Accepted. It concerns only the provisioned key, which every device has, and `superseded_key` still covers any frame under it. |
+| 5d9b01d7: a pump with a wrong clock gets `confirm_restore` | Accepted. It is set-up for tests of retention and clocks, and no assertion has changed. |
+| The limit "in the 7 days after its id was issued, an empty pump serves a thief" | Accepted for a farm's first pumps: their files and frames equal those of an installation, and `status` says that the revocations are unconfirmed. **Rejected for a successor,** whose identity shows that the farm is not new. On 433fb410 one stored a thief's reading and opened its valve. |
+| `FlashMessageStoreTest.MatchesModelUnderFaults` failed on a random seed | The model was wrong. A completion that reported an I/O error was durable, and so was a later append. The model allowed a failed write to be durable only as the last change. It now also allows exactly that completion, in the requested state. The reviewer made this change. |

@@ -15,12 +15,15 @@ from failover_fault_run import FailoverFaultRun
 from header_fault_run import HeaderFaultRun
 from history import Event, History, read_events
 from history_checks import check_history
+from installer import wrap_daemon
 from mixed_fault_run import MixedFaultRun
 from mutations import check_mutations
 from order_fault_run import OrderFaultRun
 from process_mesh import ProcessMesh, create_lattice, create_strip
+from program_fault_run import ProgramFaultRun
 from pump_fault_run import PumpFaultRun
 from relay_fault_run import RelayFaultRun
+from update_fault_run import UpdateFaultRun
 
 EXAMPLES_PER_PROMISE = 3
 # By the value of --faults: the class of the run, and its default reading interval in seconds.
@@ -33,23 +36,29 @@ FAULT_RUNS = {
     "capacity": (CapacityFaultRun, 2),
     "pumps": (PumpFaultRun, 2),
     "failover": (FailoverFaultRun, 4),
+    "programs": (ProgramFaultRun, 2),
+    "updates": (UpdateFaultRun, 2),
 }
 HEADER_RUN_NODE_COUNT = 7
 # The default node count, and the duration in seconds.
-MIXED_RUN_SIZE, DEFAULT_RUN_SIZE = (18, 60), (66, 240)
+DEFAULT_RUN_SIZE = 66, 240
+RUN_SIZES = {"mixed": (18, 60), "programs": (18, 60), "updates": (18, 180)}
 
 
 async def record_history(options: argparse.Namespace) -> None:
     options.directory.mkdir(parents=True)
     generator = random.Random(options.seed)
     run_class, reading_interval_s = FAULT_RUNS[options.faults]
-    node_count, duration_s = MIXED_RUN_SIZE if options.faults == "mixed" else DEFAULT_RUN_SIZE
+    node_count, duration_s = RUN_SIZES.get(options.faults, DEFAULT_RUN_SIZE)
     node_count, duration_s = options.node_count or node_count, options.duration_s or duration_s
     node_count = HEADER_RUN_NODE_COUNT if options.faults == "headers" else node_count
     is_lattice = options.faults == "relays"
     positions = create_lattice() if is_lattice else create_strip(node_count, generator)
     with tempfile.TemporaryDirectory() as directory:
-        mesh = ProcessMesh(options.bin_directory, Path(directory), positions, generator)
+        bin_directory = options.bin_directory
+        if options.faults == "updates":
+            bin_directory = wrap_daemon(bin_directory, Path(directory))
+        mesh = ProcessMesh(bin_directory, Path(directory), positions, generator)
         try:
             await mesh.start_mesh(options.power, options.loop_disks)
             run = run_class(mesh, generator, duration_s)

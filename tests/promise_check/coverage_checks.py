@@ -116,6 +116,10 @@ class CoverageChecker:
             request["controller"] == controller and request["t"] < time_s
             for request in history.by_type["valve_request"]
         )
+        samples = history.by_type["program_sample"]
+        command_count += sum(sample["node"] == controller and sample["open"] for sample in samples)
+        closes = history.by_type["program_close"]
+        command_count += sum(close["controller"] == controller for close in closes)
         command_count += sum(len(history.list_restarts(pump, 0, time_s)) for pump in history.pumps)
         missing_count = sum(i["message_count"] for i in intervals if i["state"] == "missing")
         if missing_count > absent_count + REPORTS_PER_COMMAND * command_count:

@@ -7,6 +7,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Collection
 
+from history import Event
 from liveness_checks import DELIVERY_DEADLINE_S, RECONNECTION_EXTENSION_S
 from process_mesh import PUMPS, ProcessMesh
 from station_client import StationClient
@@ -108,6 +109,7 @@ class FaultRun(ABC):
             for task in load:
                 task.cancel()
             await self.drain_messages()
+            await self.wait_for_farm_status()
             for task in samplers:
                 task.cancel()
         await self.record_final_state()
@@ -207,6 +209,36 @@ class FaultRun(ABC):
             await asyncio.sleep(1)
             if self.is_completed():
                 break
+
+    async def wait_for_farm_status(self) -> None:
+        """Each honest pump shows every other one, with exactly the valves that are open there."""
+        pumps = self.mesh.stations.keys() - self.thieves
+        deadline = time.monotonic() + RECONNECTION_EXTENSION_S
+        for pump in pumps:
+            station = self.mesh.stations[pump]
+            while True:
+                farm = await station.fetch_json("farm") or {"pumps": []}
+                if pumps == {entry["id"] for entry in farm["pumps"] if self.is_true_status(entry)}:
+                    break
+                if time.monotonic() > deadline:
+                    fields = {"after_s": RECONNECTION_EXTENSION_S, "farm": farm}
+                    station.pump.record_event("timeout", promise="farm_status", **fields)
+                    break
+                await asyncio.sleep(STATION_INTERVAL_S)
+
+    def is_true_status(self, entry: Event) -> bool:
+        if entry["id"] in self.thieves or entry["state"] != "reachable":
+            return False
+        open_ids, unknown_ids = (
+            {valve["id"] for valve in entry.get(name) or ()}.difference(self.thieves)
+            for name in ("open_valves", "unknown_valves")
+        )
+        expected_ids = {
+            node
+            for node, pump in self.mesh.current_pumps.items()
+            if pump == entry["id"] and self.valves.is_open(node) and node not in self.thieves
+        }
+        return bool(entry["has_current_key"]) and open_ids == expected_ids and not unknown_ids
 
     async def record_final_state(self) -> None:
         for pump, station in self.mesh.stations.items():

@@ -191,7 +191,8 @@ class History:
         """Returns whether `node` is stopped, paused or not yet read again between the times."""
         is_down = False
         for fault in self.node_faults[node]:
-            if fault["action"] in ("kill", "pause", "restart", "resume") and fault["t"] <= end_s:
+            begin_s = fault.get("signal_s", fault["t"])  # A kill is recorded once it is complete.
+            if fault["action"] in ("kill", "pause", "restart", "resume") and begin_s <= end_s:
                 if fault.get("connected_s", fault["t"]) >= start_s:
                     return True
                 is_down = fault["action"] in ("kill", "pause")

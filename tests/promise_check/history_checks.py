@@ -7,6 +7,7 @@ from format_checks import check_history_format, check_report
 from history import Event, History, Violation
 from liveness_checks import AdoptionChecker, check_traffic
 from order_checks import check_lockout_answers, check_moves, check_order_progress, check_submits
+from program_checks import check_programs
 from recovery_checks import (
     check_copies,
     check_cursors,
@@ -18,6 +19,7 @@ from recovery_checks import (
 from request_checks import check_catch_up, check_requests
 from revocation_checks import check_revoked_destinations
 from safety_checks import SafetyChecker
+from update_checks import check_updates
 from valve_checks import check_openings
 from valve_history import Valve, list_valves
 from valve_state_checks import ValveStateChecker, check_valve_requests
@@ -34,6 +36,7 @@ def check_history(
     violations += [*check_exports(safety), *check_safe_starts(safety, valves)]
     violations += [*check_valves(history, valves), *check_revoked_destinations(history)]
     violations += [*check_submits(history), *check_lockout_answers(history), *check_moves(history)]
+    violations += [*check_programs(history), *check_updates(history)]
     adoption = AdoptionChecker(history, disconnected)
     late_adoptions = list(adoption.check_events())
     violations += [*adoption.check_keys(), *check_order_progress(history)]
@@ -65,5 +68,12 @@ def summarize_history(history: History, valves: list[Valve]) -> Event:
             for intervals in event["controllers"].values()
             for interval in intervals
         ),
+        "program_results": Counter(
+            result
+            for run in {(e["node"], e["program"]): e for e in by_type["program_run"]}.values()
+            for batch in run["batches"]
+            for _, result in batch["results"]
+        ),
+        "update_states": Counter(event["state"] for event in by_type["update_status"]),
         "lockout_answers": Counter(event["answer"] for event in by_type["lockout"]),
     }

@@ -122,7 +122,10 @@ class MixedFaultRun(FaultRun):
             else:
                 await self.mesh.kill_node(node)
                 await asyncio.sleep(outage_s)
-                await self.mesh.start_node(node, generator.choice(DISKS))
+                await self.mesh.start_node(node, self.choose_disk(node))
+
+    def choose_disk(self, node: int) -> str:
+        return self.generator.choice(DISKS)
 
     async def send_commands_briefly(self, node: int) -> None:
         for controller in self.commanded:

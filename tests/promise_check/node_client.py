@@ -22,6 +22,7 @@ PAYLOAD_BYTES = 200
 # The layout of an order: docs/credentials.md.
 ROTATION_COUNT_END = 4
 SIGNATURE_BYTES = 64
+FIRST_CONTROLLER_ID = 3
 RETRIED_COMMAND_COUNT = 50
 POLL_INTERVAL_S = 0.05
 DELIVERY_EVENTS = {"application": "deliver", "unordered": "deliver_unordered"}
@@ -166,7 +167,8 @@ class NodeClient:
         """Submits `order` with another rotation count, or a duty order with another last id."""
         index = -SIGNATURE_BYTES - 1 if is_duty_order else ROTATION_COUNT_END - 1
         altered = bytearray(order)
-        altered[index] += 1
+        # A duty key covers the ids from the first controller's to the last one's.
+        altered[index] += -1 if is_duty_order and altered[index] > FIRST_CONTROLLER_ID else 1
 
         def handle_result(result: Event) -> None:
             self.record_event("altered_order", code=result.get("error", {}).get("code"))

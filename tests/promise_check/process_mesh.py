@@ -20,6 +20,7 @@ from node_client import NodeClient, Recorder
 from station_client import StationClient, parse_export
 
 PUMPS = (1, 2)
+BLOCKS = ("Even", "Odd")
 ROW_COUNT = 4
 # About half of the radio range, so that a few stopped nodes do not disconnect the others.
 SPACING_M = 130
@@ -136,10 +137,10 @@ class ProcessMesh:
         return output.decode().strip()
 
     async def start_mesh(self, power: str, uses_loop_disks: bool) -> None:
-        rows = ["id,role,x_m,y_m,pump_id"]
+        rows = ["id,role,x_m,y_m,pump_id,block"]
         for node, (x_m, y_m) in self.positions.items():
-            role = "pump" if node in PUMPS else "controller"
-            rows.append(f"{node},{role},{x_m:.1f},{y_m:.1f},{self.pumps.get(node, '')}")
+            role, block = ("pump", "") if node in PUMPS else ("controller", BLOCKS[node % 2])
+            rows.append(f"{node},{role},{x_m:.1f},{y_m:.1f},{self.pumps.get(node, '')},{block}")
         (self.directory / "roster.csv").write_text("\n".join(rows) + "\n")
         await self.run_command("authority", "init")
         await self.run_command("provision", "roster.csv")
@@ -162,7 +163,10 @@ class ProcessMesh:
     async def connect_node(self, node: int) -> None:
         await self.clients[node].connect_socket()
         if node in self.stations and self.stations[node].process is None:
-            await self.stations[node].start_station(self.directory / f"mesh/logs/station{node}.log")
+            await self.start_station(node)
+
+    async def start_station(self, pump: int) -> None:
+        await self.stations[pump].start_station(self.directory / f"mesh/logs/station{pump}.log")
 
     async def stop_mesh(self, output_directory: Path) -> None:
         """Keeps the logs, the data directories and the snapshots in `output_directory`."""
@@ -251,11 +255,12 @@ class ProcessMesh:
     async def kill_nodes_at_once(self, nodes: list[int]) -> None:
         """Sends the signals itself, which is faster than starting `cluster stop`."""
         async with self.cluster_lock:  # `cluster start` fails if any node ends unexpectedly.
+            signal_s = self.recorder.get_time()
             for node in nodes:
                 self.clients[node].expects_exit = True
                 os.kill(self.clients[node].process_id, signal.SIGKILL)
             await self.run_program(self.program, "cluster", "stop", *nodes)
-        self.record_fault("kill", nodes)
+        self.record_fault("kill", nodes, signal_s=signal_s)
         await asyncio.gather(*filter(None, (self.clients[node].reader_task for node in nodes)))
 
     async def start_node(self, node: int, disk: str) -> None:
@@ -278,7 +283,7 @@ class ProcessMesh:
             shutil.rmtree(directory)
             directory.mkdir()
         if node in self.stations:
-            shutil.copy(self.sites_path, self.get_data_directory(node))
+            self.install_site_list(node)
         fields = {"method": self.snapshot_methods[node]} if disk == "snapshot" else {}
         fault = self.record_fault(
             "restart", [node], disk=disk, rereads_inbox=disk != "keep", **fields
@@ -288,6 +293,11 @@ class ProcessMesh:
         if client.is_pump:
             await client.wait_for_inbox()  # It reads a restored inbox again.
         fault["connected_s"] = self.recorder.get_time()
+
+    def install_site_list(self, pump: int) -> None:
+        """Replaces the file in one step, because it can be a link to the cluster's own list."""
+        path = (self.get_data_directory(pump) / "sites.json").resolve()
+        os.replace(shutil.copy(self.sites_path, path.with_suffix(".new")), path)
 
     async def record_export(self) -> None:
         """Exports all pumps and backups together."""

@@ -111,15 +111,16 @@ def convert_times(recorder: Recorder, interval: Event) -> Event:
     }
 
 
-def parse_export(recorder: Recorder, text: str) -> list[Event]:
-    def parse_time(value: str) -> float | None:
-        return datetime.fromisoformat(value).timestamp() - recorder.start_time if value else None
+def parse_time(recorder: Recorder, text: str) -> float | None:
+    return datetime.fromisoformat(text).timestamp() - recorder.start_time if text else None
 
+
+def parse_export(recorder: Recorder, text: str) -> list[Event]:
     return [
         {
             "controller": int(row["controller"]),
-            "received_s": parse_time(row["received_at"]),
-            "sent_s": parse_time(row["sent_at"]),
+            "received_s": parse_time(recorder, row["received_at"]),
+            "sent_s": parse_time(recorder, row["sent_at"]),
             **describe_payload(bytes.fromhex(row["payload"].removeprefix("0x"))),
         }
         for row in csv.DictReader(text.removeprefix("\ufeff").splitlines())

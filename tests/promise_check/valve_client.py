@@ -18,7 +18,8 @@ DEFAULT_EXPIRY_S = 300
 
 
 class ValveClient:
-    def __init__(self) -> None:
+    def __init__(self, sample_name: str = "valve_sample") -> None:
+        self.sample_name = sample_name
         self.open_counts: Counter[int] = Counter()
         self.requests: dict[int, list[tuple[str, Event, Event]]] = defaultdict(list)
         self.last_reports: dict[tuple[int, int], Event] = {}  # By pump and controller.
@@ -131,7 +132,7 @@ class ValveClient:
             if previous is not None and is_same_state(previous, sample):
                 previous["last_s"] = time_s
             else:
-                self.samples[controller.node] = controller.record_event("valve_sample", **sample)
+                self.samples[controller.node] = controller.record_event(self.sample_name, **sample)
 
         controller.write_request("valve_state", handle_result)
 

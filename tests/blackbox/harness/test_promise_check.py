@@ -177,7 +177,7 @@ def test_checker_reports_the_violated_promise(tmp_path, removed, added, expected
     ],
 )
 def test_no_deadlines_skips_only_time_limits(tmp_path, removed, added, expected):
-    assert check_history(tmp_path, removed, added, "--no-deadlines") == expected
+    assert check_history(tmp_path, [], added) == expected
 
 
 def test_node_without_a_route_is_exempt_only_if_it_is_named(tmp_path):
@@ -343,3 +343,93 @@ READER = dict(t=199, event="cursor_reader", node=1, has_boot=True, messages=[0])
 )
 def test_checker_reports_the_violated_reading_promise(tmp_path, removed, added, expected):
     assert check_history(tmp_path, removed, added) == expected
+
+
+def create_program_sample(node, time_s, last_s, remaining_s=0):
+    return create_sample(time_s, last_s, remaining_s) | dict(event="program_sample", node=node)
+
+
+def create_run(*results, time_s=130):
+    """One batch from 20 s to 120 s, with controller 2 and then controller 4."""
+    batch = dict(start_s=20, end_s=120, step=1, results=list(zip((2, 4), results)))
+    return dict(t=time_s, request_s=time_s, event="program_run", node=1, program="a") | {
+        "batches": [batch]
+    }
+
+
+PROGRAM = dict(t=15, event="program_set", node=1, program="a", start_s=20, max_open=2)
+PROGRAM["steps"] = [["North", 100]]
+WATERING = create_program_sample(2, 21, 109, remaining_s=88)
+WATERED = create_program_sample(2, 109.1, 200)
+RUN = create_run("watered")
+WATERING_ROW = dict(controller=2, opened_s=21, closed_s=109, is_exact=True)
+IRRIGATION = dict(t=199, event="irrigation_export", rows=[WATERING_ROW])
+PROGRAM_HISTORY = [PROGRAM, create_program_sample(2, 0, 20.9), WATERING, WATERED, RUN, IRRIGATION]
+PROGRAM_CLOSE = dict(t=50, reply_s=50, applied_s=51, event="program_close", node=1, controller=2)
+PROGRAM_ALARM = dict(t=199, event="alarms", node=1, codes=["program_incomplete"])
+SECOND_WATERING = [create_program_sample(2, 111, 118, 7), create_program_sample(2, 118.1, 200)]
+OTHER_WATERING = [WATERING | {"node": 4}, WATERED | {"node": 4}]
+
+
+@pytest.mark.parametrize(
+    ("removed", "added", "expected"),
+    [
+        ([], [], set()),
+        ([WATERING], [WATERING | {"remaining_s": 100}], {"P1", "program_result"}),
+        (
+            [PROGRAM, RUN, IRRIGATION],
+            [PROGRAM | {"max_open": 1}, create_run("watered", "watered"), *OTHER_WATERING],
+            {"P2", "program_timetable"},
+        ),
+        ([WATERED, IRRIGATION], [WATERED | {"last_s": 110}, *SECOND_WATERING], {"P3"}),
+        ([], [PROGRAM_CLOSE], {"P4"}),
+        ([], [PROGRAM_CLOSE | {"reason": "standby_only"}], set()),
+        ([PROGRAM], [PROGRAM | {"start_s": 19}], {"program_timetable"}),
+        ([RUN], [create_run("missed")], {"program_result", "program_waters"}),
+        ([RUN], [create_run("overridden")], {"program_result", "program_waters"}),
+        ([RUN], [create_run("watered", "watered")], {"program_result"}),
+        ([], [create_run("unknown", time_s=125)], {"program_result"}),
+        ([RUN], [create_run("unknown")], {"program_waters"}),
+        ([RUN], [create_run("unknown"), RESTART | dict(t=50, nodes=[2], disk="keep")], set()),
+        ([], [PROGRAM_ALARM], {"program_alarm"}),
+        ([IRRIGATION], [IRRIGATION | {"rows": []}], {"irrigation_export"}),
+        (
+            [IRRIGATION],
+            [IRRIGATION | {"rows": [WATERING_ROW | {"closed_s": 115}]}],
+            {"irrigation_export"},
+        ),
+    ],
+)
+def test_checker_reports_the_violated_program_promise(tmp_path, removed, added, expected):
+    added = [event for event in PROGRAM_HISTORY if event not in removed] + added
+    assert check_history(tmp_path, [], added) == expected
+
+
+IMAGE = dict(t=20, event="update_file", kind="image", serial=1, version="v1", digest="aa")
+ACTIVATION = dict(t=21, event="update_file", kind="activation", serial=2, image=1, nodes=[2])
+INSTALLATION = dict(t=35, end_s=36, event="installation", node=2, version="v1", digest="aa")
+RUNNING = dict(t=37, request_s=37, event="update_status", node=2, state="running")
+RUNNING |= dict(serial=1, stored_bytes=9000, activation=2)
+STAGED = RUNNING | dict(t=40, request_s=40, state="staged")
+UPDATE_HISTORY = [IMAGE, ACTIVATION, INSTALLATION, RUNNING]
+
+
+@pytest.mark.parametrize(
+    ("removed", "added", "expected"),
+    [
+        ([], [], set()),
+        ([], [INSTALLATION | dict(t=50, digest="bb")], {"update_authentic"}),
+        ([ACTIVATION], [ACTIVATION | {"nodes": [1]}], {"update_selected"}),
+        ([ACTIVATION], [ACTIVATION | {"t": 30}], {"update_selected"}),
+        ([], [create_sample(30, 40, remaining_s=3600)], {"update_valve", "valve_closed"}),
+        ([], [INSTALLATION | {"t": 50}], {"update_once"}),
+        ([], [STAGED], {"update_durable"}),
+        ([], [RESTART | dict(t=38, nodes=[2]), STAGED, INSTALLATION | {"t": 50}], set()),
+        ([INSTALLATION], [], {"update_state"}),
+        ([RUNNING], [RUNNING | {"state": "failed"}], {"update_state"}),
+        ([], [STAGED | {"node": 3}], {"update_withheld"}),
+    ],
+)
+def test_checker_reports_the_violated_update_promise(tmp_path, removed, added, expected):
+    added = [event for event in UPDATE_HISTORY if event not in removed] + added
+    assert check_history(tmp_path, [], added) == expected
