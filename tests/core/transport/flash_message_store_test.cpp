@@ -261,7 +261,8 @@ RC_GTEST_PROP(FlashMessageStoreTest, MatchesModelUnderFaults, ()) {
     possible_models.push_back(model);
     for (MessageStoreModel& possible : possible_models) {
       if (possible.find_difference(loaded, 200).empty()) model = possible;
-      if (failed_completion == MessageState::kQueued || possible.first_queued != first_queued)
+      if (failed_completion == MessageState::kQueued || possible.first_queued != first_queued ||
+          first_queued == possible.outbox.size())
         continue;
       possible.outbox[possible.first_queued++].state = failed_completion;
       if (possible.find_difference(loaded, 200).empty()) model = possible;
