@@ -329,4 +329,4 @@ The reviewer had written none of the product or of these tests.
 | 9a3f6d72: `secrecy` skips a report of epoch 0 that the node's next event retires | Accepted. It concerns only the provisioned key, which every device has, and `superseded_key` still covers any frame under it. |
 | 5d9b01d7: a pump with a wrong clock gets `confirm_restore` | Accepted. It is set-up for tests of retention and clocks, and no assertion has changed. |
 | The limit "in the 7 days after its id was issued, an empty pump serves a thief" | Accepted for a farm's first pumps: their files and frames equal those of an installation, and `status` says that the revocations are unconfirmed. **Rejected for a successor,** whose identity shows that the farm is not new. On 433fb410 one stored a thief's reading and opened its valve. |
-| `FlashMessageStoreTest.MatchesModelUnderFaults` failed on a random seed | The model was wrong. A completion that reported an I/O error was durable, and so was a later append. The model allowed a failed write to be durable only as the last change. It now also allows exactly that completion, in the requested state. The reviewer made this change. |
+| ee50c494: the store's model lets a failed completion be durable beside later writes | Accepted. A trace of the failing case shows exactly that, and only the requested state of that one message is allowed. **Corrected:** it also applied the completion to an earlier candidate that lacked the message, which wrote past the end of a vector on one of 1,000 cases. |
