@@ -62,3 +62,81 @@ The 260 s of [the earlier entry](shared-overload.md) did not recur on seed 1 of 
 - After the outage, the pump takes 590 readings a second for 110 s, which would just meet the target. But 10 s pass before that with one probe per controller, and the rate then falls for 60 s.
   My guess is that the subtrees behind the busiest relays finish last; an equal share for each of the pump's neighbours would cause that.
 - 5,000 controllers at 1 Mbit/s offer 167 readings a second, and a chain of relays carries 90. `district_tenth_year` was not run, and by this count needs both standbys and two chains to each.
+
+## A district's largest cells
+
+**Problem.** In `district_100000`, the pumps with 4,600 to 4,800 controllers had a reading p99 of 90 to 180 s. Each of those three cells was run alone, with positions drawn in its
+own outline (`gfsk-1m`, 15% loss, 160 readings a second, up to 43 hops). The p99 was 15.9, 10.3 and 22.3 s, and the cold start ended after about 100 s. So most of the district's delay
+came from outside, on top of a cell that was already saturated. All figures are single runs of seed 1 unless stated; repeated runs of nearly equal code differ by about 1 s.
+
+### Where the air went
+
+A trace of every transmit request and packet hop in cell 1, from 20 to 80 s of traffic, and afterwards from 30 to 75 s:
+
+| Hops a second | Before | After the first two changes below |
+| --- | --- | --- |
+| Readings, copies included | 4,851 | 4,154 |
+| Probes | 3,415 | 176 |
+| Route checks, their replies and refusals | 5,027 | 1,238 |
+| Keepalives, control segments and commands | 417 | 292 |
+
+Within 600 m of the pump, 76% of the transmit requests were for packets, 14% for receipts and 9% for link statuses. A third of the requests for packets succeeded, half got no answer, and a sixth were
+cancelled to join a burst. The first attempts at a sample, in a field of 1,100 nodes with the same load:
+
+| Outcome | Share |
+| --- | --- |
+| Answered | 53% |
+| A loss burst | 12% |
+| The strobe or its answer was destroyed by interference or a weak signal | 12% |
+| The receiver was locked on to another frame | 9% |
+| It was asleep, probably because a busy carrier had delayed the strobe | 6% |
+| It was on a data channel, or transmitting | 6% |
+
+**The limit.** A full frame with its acknowledgement takes 2.37 ms, so the pump could take 420 readings a second and a relay 210, or 180 with a loss of 15%. The best relay carried 117, and
+queues grew from about 60. A pump has two to four good neighbours on its loaded side, so 160 a second fit only if they share the load and nothing is sent twice.
+
+### Causes
+
+1. **Receipts took 0.35 s a hop.** They have one reverse path, and backed off 92 ms more for each failure, [to save charge](relay-current.md). At 40 hops they took 18 s, against a timeout of 14 s.
+   Nine in ten distant readings were repeated. The retries drew salts, which lengthen paths, and one unanswered packet starts a route check at each of its relays.
+2. **A new sequence number removed the alternates.** It spreads at one hop per beacon, but the answer to a route request carries it along one path at once. Every other neighbour of those relays is then unfeasible.
+   In 45% of the choices of a next hop, one neighbour was feasible although five or six were nearer to the pump. That sample overweights packets that wait. It probably also explains the "one or two chains" to a standby above.
+3. **A backlog waited out each loss burst.** At 60 packets a second, any stall of 100 ms is a backlog, which ruled out the alternates.
+4. **The receiver of a burst slept before the next one.** The sender assumed 2 to 4 ms, but needs 5 ms to seal 8 frames.
+
+### Changes
+
+Each row includes those above it. The failover is seed 5 of `pump_failure`, with the failure at 30 s and 200 s of traffic.
+
+| Change | p99 of cell 1; cell 3, s | Failover: slowest reading, s | Readings a second at the standby, 70 to 90 s after the failure |
+| --- | --- | --- | --- |
+| None | 15.9; 22.3 | 113 in the earlier run | |
+| Receipts back off like packets, and the timeout covers them | 6.7; 5.4 | 106 | 283 |
+| A node keeps its number until its alternates have the new one, and a busy relay requests it from them | 6.3; 6.1 | 85 | 313 |
+| Alternates and detours unless the queue or channel is saturated, and a longer wait after a burst (not kept in this form) | 5.7 without the wait; 5.4 | 67 | 372 |
+| Instead: alternates after two failures, no detours, and a wait of 16 ms more (kept) | **5.6; 4.6**, and 3.7 in cell 2 | Not run | |
+
+The first three rows used a slightly different floor for the timeout. On four runs of 1,100 nodes, the alternates alone took the p99 from 5.1, 5.2, 7.1 and 4.0 s to 3.6, 3.1, 4.1 and 4.0 s. Allowing every alternate gave 3.4, 4.8, 4.0 and 3.9 s.
+The wait after a burst alone gave 4.0 and 6.5 s against 5.0 and 30 s, which two runs cannot tell from noise.
+
+`long_pump_outage` clears in **171 s** instead of 197 (goal 150). On 3,333 nodes in steady state, seeds 201 and 202, the median current stays at 0.096 mA. The p99 was 0.361 and 0.383 mA before, 0.365 and 0.364 with the
+first change, and 0.376 and 0.377 with the fourth row.
+
+| Set aside | Result |
+| --- | --- |
+| Half the extra backoff of receipts | 9.3 s instead of 6.3 |
+| No extra backoff only at busy relays | 12.4 s instead of 7.6, but that run also had wider alternates and longer holds |
+| Packets do not join a partial burst | 7.3 s instead of 5.9 on 1,100 nodes |
+| Busy relays stay awake, or take 8 samples; longer strobes; a cost for weak links; longer failure backoffs; no contention on a saturated channel | Within the noise of two runs each |
+
+**The wrong guess** was that medium access limited the cell. No change of it was worth more than the noise while two thirds of the hops were caused by timeouts.
+
+### What remains
+
+- **With a rotation**, the p99 is 9.0 s in cell 1 and 10.8 s in cell 3, and the lockout takes 11 and 20 s. The short timeouts after a state change repeat about 1,400 readings within 10 s.
+  [A timeout that follows a long route's round trip](air-around-a-pump.patch) gave 11.2 s and one late reading in cell 3, with the lockout after 16 s, and was not kept.
+  The other suspect is the beacon interval of 8 s after a state change: at 23 ms of strobes each, those take about 12% of the control channel (computed).
+- Distant controllers take 43 hops where the route costs about 33, at 80 to 90 ms each. Four in ten first attempts fail, mostly on the control channel.
+- A few spurious timeouts still cause a quarter as many hops as the readings do: 15 retries started 230 route checks. They are probably first timeouts that count as a relapse, after a salt from the cold start.
+- A failover of such a cell needs 160 readings a second and its backlog through a neighbouring cell. That was not run.
+- The overload seeds 188 and 252 still fail, with 455 and 658 late messages.

@@ -42,6 +42,8 @@ Each of these is on top of both:
 
 None is kept: more spreading makes the median miss its goal of 0.10 mA, and the p99 still misses its own.
 
+The extra backoff of receipts was [removed later](air-around-a-pump.md#a-districts-largest-cells): on long lossy routes, it made them slower than the timeout.
+
 ## What remains
 
 At the present load of the p99 node, the frames, samples, beacons and CPU alone take about 0.28 mA. The rest is mostly failed strobes: 15% of first attempts fail on strong links, where loss bursts explain 5%.
