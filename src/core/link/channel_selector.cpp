@@ -80,7 +80,7 @@ bool ChannelSelector::try_start_search(const Neighbor& neighbor) {
   if (scheduler_.is_congested() && !is_jam_inferred_) {
     // These failures are usually collisions, and each search would cause more of them. But short
     // bursts of interference look like congestion too.
-    return is_control_channel_failing() && !scheduler_.is_dense() &&
+    return is_control_channel_failing() && !scheduler_.is_dense() && neighbor.has_session() &&
            failure_count >= kCongestedSearchFailureCount && failure_count % 4 == 0 &&
            suspect_search_budget_.try_consume_token(now);
   }
