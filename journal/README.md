@@ -36,6 +36,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [The thief's attacks on a rotation](thief-tactics.md)
 - [Confirming an order, a restore and a lockout](lockout.md)
 - [The lockout answer for 128 pumps, in seconds](summary-overlay.md)
+- [A shortest-path tree for each pump's summaries](summary-trees.md)
 - [Every start of a pump waits for witnesses](safe-start.md)
 - [The last nodes of a rotation](late-adoptions.md)
 - [The time per hop of a rotation](rotation-per-hop.md)

@@ -18,6 +18,17 @@ The expectation was the relay tables alone. A heap profile found as much in a pl
 
 Without the last row, the run takes 123 KiB a node, and 9,000 nodes take 132 to 144.
 
+## Two more tables
+
+A histogram of the heap gave 104 KiB a node after 100 s without any recording: 64 for the node, 13 for its touched table pages, and 27 of heap, of which the nonce audit had 11.
+
+| Part | Before | Change |
+| --- | --- | --- |
+| The nonce audit | 12 bytes for each sealed frame | A link frame is never sealed twice, so one entry holds a bitmap of 32 counters. An equal input under one counter is now a violation too. |
+| Each pump's two copies of the site list | 48 bytes a device in each: 0.6 GiB in the district | 4 bytes a device |
+
+[The district](district.md) has their effect together.
+
 ## Thieves
 
 Regions with attacking thieves shared one adversary, so they ran one after the other, in batches shorter than a turnaround. A lock
