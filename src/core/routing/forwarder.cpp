@@ -327,10 +327,12 @@ void Forwarder::search_stuck_packet(Instant now) {
       continue;
     const NextHop hop = choose_next_hop(queued.packet, now);
     // With a backlog, failures are probably collisions, and a search would add to them.
-    const bool is_stuck = !hop.exists() || (hop.link != nullptr &&
-                                            (hop.link->is_suspect() || !queue_.has_backlog()) &&
-                                            hop.link->get_failure_count() >= kSearchFailureCount &&
-                                            now - queued.queued_at > kSearchDelay);
+    // The request of a route check has just come over this link, so its failures are a loss burst.
+    const bool is_stuck =
+        !hop.exists() || (hop.link != nullptr && !get_route_check_type(queued.packet.body) &&
+                          (hop.link->is_suspect() || !queue_.has_backlog()) &&
+                          hop.link->get_failure_count() >= kSearchFailureCount &&
+                          now - queued.queued_at > kSearchDelay);
     queued.has_searched = is_stuck && path_search_.start_search(queued.packet, now);
   }
 }

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/routing/route_check.h"
 #include "support/mesh/scripted_device.h"
 
 namespace fieldmesh::test {
@@ -109,6 +110,21 @@ TEST_F(ForwarderTest, PathOfAResultLeavesAFailingLinkDespiteABacklog) {
   forwarder.transmit_next(relay.get_time());
   ASSERT_FALSE(links.transmitter.is_idle());
   EXPECT_EQ(relay.get_last_request().destination, common.id);
+}
+
+TEST_F(ForwarderTest, AnswerToARouteCheckStartsNoSearchAtAFailingLink) {
+  const auto is_searched = [&](ByteView body) {
+    forwarder.send_packet(PacketKind::kDownward, child.id, body);
+    mesh.run_for(400ms);
+    for (int count = 0; count < 6; ++count) {
+      child.quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow,
+                                  relay.get_time(), 10ms);
+    }
+    forwarder.transmit_next(relay.get_time());
+    return path_search.get_transmit_deadline() != kNever;
+  };
+  EXPECT_FALSE(is_searched(encode_route_check_refusal({})));
+  EXPECT_TRUE(is_searched(to_bytes("command")));
 }
 
 TEST_F(ForwarderTest, RetryOnAFailingLinkWaitsBehindPacketsForOtherLinks) {
