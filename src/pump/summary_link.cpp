@@ -107,8 +107,14 @@ std::optional<OverlayDistance> SummaryLink::find_distance(NodeId pump_id) const 
 
 bool SummaryLink::is_pushed(NodeId pump_id) const {
   const VersionEntry& entry = get_peer_entry(pump_id);
-  return entry.is_subscribed || entry.is_requested ||
-         (is_flooding() && pumps_.at(pump_id).is_urgent());
+  if (entry.is_subscribed || entry.is_requested ||
+      (is_flooding() && pumps_.at(pump_id).is_urgent()))
+    return true;
+  // An offer and a subscription at each link would add two trips to a first summary. So
+  // it follows the subscriptions to the pump that it has come from.
+  const auto subscription = subscriptions_.find(pump_id);
+  return entry.version == 0 && subscription != subscriptions_.end() &&
+         get_peer_entry(subscription->second.source_id).is_subscribed;
 }
 
 bool SummaryLink::prepare_codec() {
@@ -210,7 +216,7 @@ void SummaryLink::schedule_summary(NodeId pump_id) {
   if (!is_active()) return;
   const KnownPump& pump = pumps_.at(pump_id);
   if (!listed_distances_.contains(pump_id)) {
-    // The first summary of a pump waits for an offer and a subscription at each link.
+    // The peer may be waiting for its first offer.
     schedule_entry(pump_id, std::max(kMinOfferDelay, estimate_round_trip() / 4));
   } else if (!is_pushed(pump_id) || get_peer_entry(pump_id).version >= pump.get_version()) {
     // Otherwise the summary itself tells the peer that this pump has it.

@@ -83,12 +83,12 @@ void SummaryOverlay::handle_entry(SummaryLink& link, const VersionEntry& entry) 
     if (is_later) link.request_summary(entry.pump_id);
     return;
   }
-  Subscription& subscription = subscriptions_[entry.pump_id];
-  if (!choose_source(entry.pump_id, subscription)) {
-    subscriptions_.erase(entry.pump_id);
+  choose_source(entry.pump_id);
+  if (!subscriptions_.contains(entry.pump_id)) {
     if (is_later && entry.is_overdue) link.request_summary(entry.pump_id);
     return;
   }
+  Subscription& subscription = subscriptions_.at(entry.pump_id);
   if (!is_later || !entry.is_overdue || subscription.source_id == link.get_peer_id()) return;
   const Instant now = context_.clock.get_time();
   if (!subscription.lagging_since) subscription.lagging_since = now;
@@ -100,7 +100,8 @@ void SummaryOverlay::handle_entry(SummaryLink& link, const VersionEntry& entry) 
   link.request_summary(entry.pump_id);
 }
 
-bool SummaryOverlay::choose_source(NodeId pump_id, Subscription& subscription) {
+void SummaryOverlay::choose_source(NodeId pump_id) {
+  Subscription& subscription = subscriptions_[pump_id];
   const NodeId previous_id = std::exchange(subscription.source_id, kNoNode);
   int best_score = INT_MAX;
   for (const auto& [peer_id, link] : links_) {
@@ -116,18 +117,17 @@ bool SummaryOverlay::choose_source(NodeId pump_id, Subscription& subscription) {
     if (previous_id != subscription.source_id && links_.contains(id))
       links_.at(id).schedule_subscription(pump_id);
   }
-  return subscription.source_id != kNoNode;
+  if (subscription.source_id == kNoNode) subscriptions_.erase(pump_id);
 }
 
 void SummaryOverlay::choose_sources() {
   for (const auto& [id, pump] : pumps_) {
     if (id != context_.identity.get_id()) subscriptions_.try_emplace(id);
   }
-  for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();) {
-    const bool is_kept =
-        !context_.is_either_revoked(entry->first) && choose_source(entry->first, entry->second);
-    entry = is_kept ? std::next(entry) : subscriptions_.erase(entry);
-  }
+  std::erase_if(subscriptions_,
+                [this](const auto& entry) { return context_.is_either_revoked(entry.first); });
+  for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();)
+    choose_source((entry++)->first);
   for (auto& [peer_id, link] : links_) link.refresh_distances();
 }
 
@@ -138,7 +138,11 @@ void SummaryOverlay::handle_fragment(SummaryLink& link, const SummaryFragment& f
       !verify_summary(context_.crypto, pumps_.at(fragment.pump_id).introduction.verification_key,
                       *summary))
     return;
-  if (fragment.pump_id != context_.identity.get_id()) store_summary(*summary, link.get_peer_id());
+  if (fragment.pump_id != context_.identity.get_id()) {
+    // A first summary may come before its offer.
+    if (!subscriptions_.contains(fragment.pump_id)) choose_source(fragment.pump_id);
+    store_summary(*summary, link.get_peer_id());
+  }
   listener_.handle_summary(*summary);
 }
 

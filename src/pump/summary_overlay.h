@@ -58,8 +58,8 @@ class SummaryOverlay {
   void handle_fragment(SummaryLink& link, const SummaryFragment& fragment);
   void store_summary(SignedSummary summary, NodeId source);
   void handle_entry(SummaryLink& link, const VersionEntry& entry);
-  /// Returns false if no link offers the summaries of `pump_id`.
-  bool choose_source(NodeId pump_id, Subscription& subscription);
+  /// Removes the subscription if no link offers the summaries of `pump_id`.
+  void choose_source(NodeId pump_id);
   void choose_sources();
   std::set<NodeId> choose_links();
   void maintain_links();

@@ -73,6 +73,17 @@ TEST_P(LargeOverlayTest, ResultReachesEachPumpOnceAndAvoidsLongLinks) {
   }
 }
 
+TEST_P(LargeOverlayTest, FirstSummariesNeedNoSubscription) {
+  constexpr std::uint32_t kPumpCount = 40;
+  environment.path.settings.latency = 1s;
+  create_pumps(kPumpCount, 1);
+  const Instant started_at = environment.now;
+  // The path has 20 links.
+  while (!get_pump(kPumpCount).get_report(kPumpId).digest && environment.now < started_at + 120s)
+    run_for(1s);
+  EXPECT_LE(environment.now - started_at, 40s);
+}
+
 TEST_P(LargeOverlayTest, OtherLinksRepairWhatASourceWithholds) {
   create_pumps(24, 1);
   run_for(150s);
