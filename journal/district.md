@@ -51,7 +51,7 @@ same density, but with **receivers always on**, a warm-up of 45 s and 15 s of tr
 | 2,705 and 2,853 | 1.6 and 2.3 | 8.9 and 7.1 | 2 |
 | 854 to 1,802 (three samples) | 0.5 to 1.2 | 4.5 to 5.9 | 0 |
 
-What remains, none of it traced further:
+What remained then:
 
 - The three largest cells do not keep up at 1 Mbit/s and 15% loss. Readings that were sent in the first second are
   late, so their cold start has probably not ended.
@@ -63,3 +63,33 @@ What remains, none of it traced further:
 
 `district_tenth_year` has not been run: it would take over 20 minutes. A copy with 12,500 nodes and 8 pumps, before the
 faster failover and the repairs for sinkholes, had 18,000 undelivered readings 146 s after a pump of 3,900 controllers failed.
+
+## With the summaries' trees
+
+One run of `district_100000`, seed 1, with [the trees](summary-trees.md) as of 15cd709a and temporary counters. It lacked the faster receipts of 6a6deb1e and all later changes,
+and was read only up to 108 s. So it has no reading latency and no count of violations.
+
+| Hops a second | The last 20 s of the warm-up | 20 to 40 s | 80 to 100 s |
+| --- | --- | --- | --- |
+| Summaries; 80,000 to 195,000 before | 12,000 | 16,000 | 27,000 |
+| Route checks | 17,000 | 114,000 | 69,000 |
+| Between controllers and other pumps | 4,000 | 13,000 | 24,000 |
+| Readings | 0 | 71,000 | 80,000 |
+| Probes | | 24,000 | 22,000 |
+| Copies of path searches, within the rows above | 14,000 | 46,000 | 38,000 |
+
+**There was still no lockout answer 48 s after the order.** By then 52 pumps had all their confirmations, the median one after 8 s. The other 12 included pumps 1 and 2.
+A result took 8 s to reach the median pump, and 21 s at the 90th percentile.
+
+- **Route checks are the largest waste,** and not failovers. A late receipt makes a controller flag its retry, each relay on the path checks it, and congested relays refuse. With the faster receipts, relays started
+  511 checks between 20 and 40 s after the cold start, instead of 16,756, but still 20,016 in the next 20 s, instead of 61,498.
+- A refusal took 20 hops where its request took 7, because a loss burst on its way started a path search. The answer to a route check now starts none at a failing link. With a delay of 3 s in place of that rule,
+  the refusals of one cell of 4,800 controllers took 1,260 hops instead of 2,300, in four samples of the cold start.
+- A delay of 1.5 s for every search, instead of 0.3 s, removed 95% of that cell's search copies and about 15% of its hops. The pump took no more handshakes a second, and a command would wait longer at a failed relay, so it was not kept.
+- Few controllers fail over without a fault: 858 in the warm-up, whose first handshake took over 85 s, and 424 in the next 100 s. But about 500 a second prepare a standby's session, which is most of the third row.
+- The summaries had not become idle before the order, because the cold start of the large cells had not ended. After it, version lists take 12,000 hops a second, and the empty packets 357,000 hops in all. A rotation therefore probably costs a node more than 1.3 times
+  what it does with 12 pumps.
+- Memory was 10.4 GiB at the end of the warm-up, against 11.7 before, and 11.2 GiB at the order. It then rose to 16.7 GiB, probably by the trace of `--timing`. The peak without that option was not measured.
+
+What stands in the way of 15 s: the confirmations of the large cells must arrive within about 6 s, and a result must then cross 300 hops at under 30 ms each. The first is far off, and the second is
+the best that a quarter of the field has shown.

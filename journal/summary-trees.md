@@ -61,3 +61,11 @@ Every pump must echo every other's roll call, which is four fragments from each.
 5.7 summaries from each pump. Pumps answered in parts while the roll calls arrived, and repeated their echoes each time. A pump now holds its answer while first summaries keep arriving, repeats its own roll call
 for as long, and keeps its first summary to one fragment. The hold alone gave 4 summaries each on a third of the district. The other two changes were not measured alone.
 
+At full size the first summaries were still arriving 120 s after the start, and gaps ended the hold early.
+
+| Attempt | Result |
+| --- | --- |
+| [Introductions, first offers and first summaries are expedited](expedited-first-summaries.patch) | Rejected. From 20 to 60 s the district passed 36 introductions a second, against 34. So the queues were not the cause. |
+| **A first summary follows the subscriptions to the pump that it came from**, which saves an offer and a subscription at each link | 36 s instead of 46 across a row of 40 pumps on a fake network with 1 s for each link. Not run at full size. |
+
+[The district](district.md#with-the-summaries-trees) has the figures at full size.
