@@ -64,11 +64,12 @@ and whether one has shown the loss of the disk. Its first version was written on
 **Cost.** A new pump with a list of more than a week, or one of 0.3.0, serves only from its eighth controller, a majority or another pump on, unless it gets a new list.
 
 **Fourth fix.** Without a site list, the pump still served a thief, and a lost disk takes the list with it unless `--sites` names another path. A pump's identity now has the date
-on which its id was issued. An empty pump serves without witnesses only if it starts within 7 days of that date and of its list's.
+on which the network's first pump was issued. An empty pump serves without witnesses only if it starts within 7 days of that date and of its list's.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
-| Which date? | That of the id's issue, which the authority and the site list keep | That of the file's writing. The operator who has lost the disk exports the identity again, and the old pump would be new. `recover` would also write other files. |
+| Whose date? | The first pump's, for every later one | Each id's own, as in the first version. An independent review showed that every successor then starts empty within its week, and served a thief on an old farm. |
+| Which date? | That of the issue, which the authority and the site list keep | That of the file's writing. The operator who has lost the disk exports the identity again, and the old pump would be new. `recover` would also write other files. |
 | A new list and an old identity? | The pump waits. | Either date suffices. Every `replace` writes a list, so an old farm would reopen the week at each one. |
 | An identity of 0.3.0 or earlier? | It is old. | It is new, which would leave the bug on every existing farm. |
 | A date in the future? | It is old: replaced hardware often starts in 1970. | |
@@ -77,8 +78,8 @@ on which its id was issued. An empty pump serves without witnesses only if it st
 
 `cluster up` dates its copies of the identities, because a sandbox is a new farm.
 
-**Cost.** A pump that is first started over a week after its provisioning, or that loses its disk, needs `confirm-restore` if it has no other pump, fewer than 8 controllers, and no majority of a site list.
+**Cost.** A pump that is first started over a week after the farm's provisioning, or that loses its disk, needs `confirm-restore` if it has no other pump, fewer than 8 controllers, and no majority of a site list.
 Every new pump's identity has version 4.
 
-**What remains** is the week after the issue of a pump's id, by its own clock. It then has the files and frames of a pump whose first controller is being installed.
+**What remains** is the week after the farm's first provisioning, by the pump's clock. It then has the files and frames of a pump whose first controller is being installed, even if it has replaced a defective one.
 `test_new_pump_without_a_site_list_serves_but_confirms_nothing` asserts its answer.

@@ -18,11 +18,15 @@ bool is_move(const Site& site, const RosterEntry& entry) {
   return site.position && entry.position && site.position != entry.position;
 }
 
-/// A later export of the identity keeps both values, so an old pump never appears to be new.
-void record_issue(const NodeIdSet& revoked_ids, CalendarTime time, Site& site) {
-  if (site.role != Role::kPump) return;
-  site.revoked_count_at_issue = to_revoked_count_at_issue(revoked_ids.size());
-  site.issue_day = to_issue_day(time);
+void record_revoked_count(const NodeIdSet& revoked_ids, Site& site) {
+  if (site.role == Role::kPump)
+    site.revoked_count_at_issue = to_revoked_count_at_issue(revoked_ids.size());
+}
+
+/// Every pump gets the day of the first, so that no later identity makes the farm appear new.
+std::uint16_t choose_issue_day(const std::vector<Site>& sites, CalendarTime time) {
+  const auto pump = std::ranges::find(sites, Role::kPump, &Site::role);
+  return pump == sites.end() ? to_issue_day(time) : pump->issue_day;
 }
 
 }  // namespace
@@ -118,8 +122,11 @@ std::vector<NodeId> SiteRegistry::update_retired_sites(const Roster& roster) {
 Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
   const auto [index, is_new] = site_indices_.emplace(entry.id, sites_.size());
   if (is_new) {
-    sites_.push_back({.id = entry.id, .role = entry.role, .public_key = entry.public_key});
-    record_issue(revoked_ids_, relocation_time_.clock, sites_.back());
+    Site new_site{.id = entry.id, .role = entry.role, .public_key = entry.public_key};
+    record_revoked_count(revoked_ids_, new_site);
+    if (entry.role == Role::kPump)
+      new_site.issue_day = choose_issue_day(sites_, relocation_time_.clock);
+    sites_.push_back(std::move(new_site));
   }
   Site& site = sites_[index->second];
   if (entry.role != site.role) {
@@ -235,11 +242,10 @@ Result<> SiteRegistry::install_replacement(const Replacement& replacement) {
   }
   Site& site = sites_[site_indices_.at(replacement.old_id)];
   site.replaced_ids.push_back(replacement.old_id);
-  if (site.role == Role::kPump) site.replaced_issue_days.push_back(site.issue_day);
   site.id = replacement.new_id;
   site.is_retired = false;
   site.public_key = public_key;
-  record_issue(revoked_ids_, relocation_time_.clock, site);
+  record_revoked_count(revoked_ids_, site);
   revoked_ids_.insert(replacement.old_id);
   rebuild_indices();
   return check_device_counts();
@@ -274,13 +280,10 @@ Result<std::optional<PublicKey>> SiteRegistry::release_spare(const Replacement& 
 Site SiteRegistry::remove_last_device(Site& site) {
   Site removed = site;
   removed.replaced_ids.clear();
-  removed.replaced_issue_days.clear();
   site.id = site.replaced_ids.back();
   site.replaced_ids.pop_back();
   site.public_key.reset();
   site.revoked_count_at_issue = 0;  // The earlier device's count is unknown.
-  site.issue_day = site.replaced_issue_days.empty() ? 0 : site.replaced_issue_days.back();
-  if (!site.replaced_issue_days.empty()) site.replaced_issue_days.pop_back();
   const auto is_removed = [&](const FormerSite& former) { return former.device == removed.id; };
   std::erase_if(site.former_sites, is_removed);
   std::erase_if(removed.former_sites, std::not_fn(is_removed));

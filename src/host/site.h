@@ -68,8 +68,6 @@ struct Site {
   std::uint16_t revoked_count_at_issue = 0;
   /// Pumps only: see Identity::issue_day.
   std::uint16_t issue_day = 0;
-  /// Pumps only: the `issue_day` of the last `replaced_ids`, which `withdraw` restores.
-  std::vector<std::uint16_t> replaced_issue_days;
   /// The pumps that the roster gave this site earlier. The installed identity may still name one.
   std::vector<NodeId> former_pump_ids;
   /// The device is revoked, and the roster no longer has the site. Its block does not wait for it.

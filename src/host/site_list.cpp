@@ -76,8 +76,6 @@ Site read_site(const auto& json) {
             .standby_ids = read_node_ids(json, "standby_ids"),
             .is_out_of_service = json.value("out_of_service", false)};
   read_positions(json, site);
-  for (const auto& day : list_elements(json, "replaced_issue_days"))
-    site.replaced_issue_days.push_back(day.template get<std::uint16_t>());
   if (json.contains("pump_id")) site.pump_id = convert_node_id(json.at("pump_id"));
   for (const auto& former : list_elements(json, "former_sites")) {
     const std::chrono::milliseconds moved_at{read_field<std::int64_t>(former, "moved_ms")};
@@ -124,7 +122,6 @@ void to_json(Json& json, const Site& site) {
   if (site.is_retired) json["retired"] = true;
   if (site.revoked_count_at_issue != 0) json["revoked_count"] = site.revoked_count_at_issue;
   if (site.issue_day != 0) json["issue_day"] = site.issue_day;
-  if (!site.replaced_issue_days.empty()) json["replaced_issue_days"] = site.replaced_issue_days;
   for (const FormerSite& former : site.former_sites) {
     Json entry{{"id", former.device},
                {"site", former.name},

@@ -252,13 +252,31 @@ def test_export_does_not_make_an_old_pump_new(local_mesh, run_fieldmesh, run_on_
         run_fieldmesh(*command.split(), "--authority=own", cwd=tmp_path, env=environment)
     identity = tmp_path / f"later/{PUMP}.identity"
     assert identity.read_text() == (local_mesh.network / "identities" / identity.name).read_text()
-    issued_on = json.loads(run_fieldmesh("inspect", identity, "--json").stdout)["issued_on"]
+    description = json.loads(run_fieldmesh("inspect", identity, "--json").stdout)
+    issued_on = description["first_issued_on"]
     assert 0 <= (datetime.now(UTC).date() - date.fromisoformat(issued_on)).days <= 1
 
     give_order_to_relay(local_mesh, run_on_node)
     site_list = tmp_path / "later/sites.json"
     pump = start_pump_at_offset(local_mesh, 30, identity=identity, sites=site_list)
     expect_only_honest_readings(local_mesh, run_on_node, pump, (RELAY, LEAF))
+
+
+@pytest.mark.parametrize("is_successor", [False, True])
+def test_new_pump_of_an_old_farm_waits(local_mesh, run_fieldmesh, tmp_path, is_successor):
+    shutil.copytree(local_mesh.network / "own", tmp_path / "own")
+    (tmp_path / "roster.csv").write_text(ROSTER + "9,pump,0,50,\n")
+    environment = os.environ | set_clock_offset(local_mesh, 30 * DAY_S)
+    environment["FIELDMESH_PASSPHRASE"] = "passphrase of the test network"
+    for command in (
+        f"authority withdraw {THIEF}",  # The pump must not wait for a known revocation.
+        f"replace {PUMP} --with=9 --yes" if is_successor else "provision roster.csv",
+    ):
+        run_fieldmesh(*command.split(), "--authority=own", cwd=tmp_path, env=environment)
+
+    start_pump_at_offset(local_mesh, 30, identity=tmp_path / "identities/9.identity")
+
+    assert local_mesh.get_status(PUMP)["quarantined"]
 
 
 def test_correction_of_the_clock_decides_until_a_controller_is_served(local_mesh, run_on_node):
