@@ -75,3 +75,8 @@ A steady reading has the same segment and receipt as before. A successor needs o
 
 Two things that 0.3.0 did are gone. It counted the readings of a controller's earlier disks when the pump lost them; they are now `unverified`. It stamped settlements with the pump's time, so the earlier boots of a replacement disk stayed ordered at a pump
 whose backup precedes that disk; send times did the same [after more than 8 restarts](bugs/wrapped-log-order.md).
+
+## A discarded second copy hid the first
+
+Seed 71009129 of `InvariantsHoldUnderEveryFaultWithFailover` broke R1 and R2. A standby that becomes the owner fetches its readings again. When the controller was revoked before that commit,
+the pump discarded the new copies and called them `missing`, although its disk had the first ones. The receiver now remembers which standby ranges it has fetched again in this boot, and restores them.

@@ -170,10 +170,11 @@ void ReadingReceiver::store_message(const BufferedMessage& message) {
                       .payload = message.payload,
                       .sent_at = sent_at};
   if (sent_at != PumpTime{}) stored.sent_error = state_.sent_error;
+  const auto parts = load_table().list_parts(id.stream, id.sequence, id.sequence + 1);
   const bool is_repeated_report =
-      kind == MessageKind::kValve &&
-      std::ranges::any_of(load_table().list_parts(id.stream, id.sequence, id.sequence + 1),
-                          &ReadingRange::is_held);
+      kind == MessageKind::kValve && std::ranges::any_of(parts, &ReadingRange::is_held);
+  if (!parts.empty() && parts.front().state == RangeState::kStandby)
+    record_standby_copy(parts.front());
   if (!is_repeated_report) writes_.stage_message(stored);
   request.position.sequence = id.sequence + 1;
   load_table().append_message({controller_, id, request.position.sequence, state,
@@ -186,9 +187,27 @@ void ReadingReceiver::store_message(const BufferedMessage& message) {
   writes_.stage_controller(controller_, record_);
 }
 
+void ReadingReceiver::record_standby_copy(const ReadingRange& copy) {
+  if (!standby_copies_.empty() && standby_copies_.back().end == copy.first.sequence &&
+      is_same_series(standby_copies_.back().first.stream, copy.first.stream)) {
+    standby_copies_.back().end = copy.end;
+    standby_copies_.back().last_sent_at = copy.last_sent_at;
+  } else {
+    standby_copies_.push_back(copy);
+  }
+}
+
 void ReadingReceiver::discard_messages(std::span<const MessageId> ids) {
   RangeTable& table = load_table();
   for (const MessageId id : ids) {
+    const auto copy = std::ranges::find_if(standby_copies_, [id](const ReadingRange& range) {
+      return is_same_series(range.first.stream, id.stream) && range.first.sequence <= id.sequence &&
+             id.sequence < range.end;
+    });
+    if (copy != standby_copies_.end()) {
+      table.assign_range(clip_range(*copy, id.sequence, id.sequence + 1));
+      continue;
+    }
     // Nobody has missed the newest messages of an open range, which no pump has acknowledged.
     if (state_.request.end == kNoEnd && is_same_series(id.stream, state_.request.position.stream) &&
         id.sequence >= state_.request.begin) {

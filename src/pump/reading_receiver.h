@@ -54,6 +54,7 @@ class ReadingReceiver {
   void set_request(SequenceNumber begin, MessageId position, SequenceNumber end, bool is_ordered);
   /// Stages the message at the position, and advances the position.
   void store_message(const BufferedMessage& message);
+  void record_standby_copy(const ReadingRange& copy);
 
   const PumpContext& context_;
   GroupCommit& writes_;
@@ -62,6 +63,9 @@ class ReadingReceiver {
   ReadingState& state_ = record_.readings;
   SendTimeTracker times_{context_, state_};
   std::optional<RangeTable> table_;
+  /// The RangeState::kStandby ranges that this boot has fetched again. Their first copies remain if
+  /// the second ones are discarded.
+  std::vector<ReadingRange> standby_copies_;
   std::map<SequenceNumber, BufferedMessage> reorder_buffer_;
   /// The request is for messages of the running boot, as far as this boot of the pump knows.
   bool is_running_boot_requested_ = false;

@@ -202,6 +202,27 @@ TEST_F(FailoverTest, QueuedMessageDoesNotWithholdTheOutcomeOfAStandbysClose) {
   EXPECT_EQ(standby.transport->get_message_state(kControllerId, *id), MessageState::kFailed);
 }
 
+TEST_F(FailoverTest, RevocationDuringASecondFetchKeepsTheStandbysCoverage) {
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  std::optional<Datagram> first_message;
+  path.settings.drop_filter = [&](const Datagram& datagram) {
+    const auto header = parse_up_header(datagram.bytes);
+    if (datagram.origin != kControllerId || !header || !header->is_message()) return false;
+    if (!first_message) first_message = datagram;
+    return true;
+  };
+  move_controller(standby);
+  for (int step = 0; step < 600 && !first_message; ++step) run_for(100ms);
+  ASSERT_TRUE(first_message);
+  standby.handle_datagram(*first_message);  // It is staged, and not committed.
+  apply_order(environment.authority.sign_revocation({&kControllerId, 1}).value());
+  path.settings = {};
+  run_for(1min);
+  EXPECT_THAT(standby.read_numbers(), IsEmpty());
+  EXPECT_EQ(count_covered_messages(standby, CoverageState::kStandby), 3U);
+}
+
 TEST_F(FailoverTest, SecondStandbyReplacesASilentOne) {
   path.unreachable_ids = {kPumpId};
   send_readings(3);
