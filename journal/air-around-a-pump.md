@@ -119,7 +119,10 @@ Each row includes those above it. The failover is seed 5 of `pump_failure`, with
 The first three rows used a slightly different floor for the timeout. On four runs of 1,100 nodes, the alternates alone took the p99 from 5.1, 5.2, 7.1 and 4.0 s to 3.6, 3.1, 4.1 and 4.0 s. Allowing every alternate gave 3.4, 4.8, 4.0 and 3.9 s.
 The wait after a burst alone gave 4.0 and 6.5 s against 5.0 and 30 s, which two runs cannot tell from noise.
 
-`long_pump_outage` clears in **171 s** instead of 197 (goal 150). On 3,333 nodes in steady state, seeds 201 and 202, the median current stays at 0.096 mA. The p99 was 0.361 and 0.383 mA before, 0.365 and 0.364 with the
+`long_pump_outage` clears in **171 s** instead of 197 (goal 150). **`cold_start_13333` is worse**: a reading p99 of 10.3 s instead of 5.5 (goal 5). That is one run against the earlier entry's figure, and was not traced.
+Its pump takes 445 readings a second, so more alternates and more frames of receipts may cost air that it lacks.
+
+On 3,333 nodes in steady state, seeds 201 and 202, the median current stays at 0.096 mA. The p99 was 0.361 and 0.383 mA before, 0.365 and 0.364 with the
 first change, and 0.376 and 0.377 with the fourth row.
 
 | Set aside | Result |
@@ -134,7 +137,8 @@ first change, and 0.376 and 0.377 with the fourth row.
 ### What remains
 
 - **With a rotation**, the p99 is 9.0 s in cell 1 and 10.8 s in cell 3, and the lockout takes 11 and 20 s. The short timeouts after a state change repeat about 1,400 readings within 10 s.
-  [A timeout that follows a long route's round trip](air-around-a-pump.patch) gave 11.2 s and one late reading in cell 3, with the lockout after 16 s, and was not kept.
+  [A timeout that follows a long route's round trip](air-around-a-pump.patch) gave 8.4 and 11.2 s, with lockouts after 11 and 16 s, and was not kept.
+  In cell 1, five readings took 31 to 41 s; those that I looked at were sent just before the rotation. The earlier code was not run with a rotation, so the longer timeout may be a cause.
   The other suspect is the beacon interval of 8 s after a state change: at 23 ms of strobes each, those take about 12% of the control channel (computed).
 - Distant controllers take 43 hops where the route costs about 33, at 80 to 90 ms each. Four in ten first attempts fail, mostly on the control channel.
 - A few spurious timeouts still cause a quarter as many hops as the readings do: 15 retries started 230 route checks. They are probably first timeouts that count as a relapse, after a salt from the cold start.

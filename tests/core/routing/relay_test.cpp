@@ -125,13 +125,16 @@ TEST(Relay, SendsAReceiptSoonAfterALossBurst) {
   ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
   ReceiptBatch batch{.origin = kMeshPumpId};
   batch.receipts.push_back({test.child.id});
-  test.mesh.disconnect_devices(test.relay.id, test.child.id);
-  parent.send_frame(test.relay, FrameType::kReceipts, encode_receipt_batch(batch));
-  test.mesh.run_for(250ms);
-  test.mesh.connect_devices(test.relay.id, test.child.id);
-  test.mesh.sent_frames.clear();
-  test.mesh.run_for(100ms);
-  EXPECT_EQ(test.count_relay_frames(FrameType::kReceipts), 1U);
+  for (const Duration burst_time : {150ms, 250ms, 350ms, 450ms}) {
+    test.mesh.run_for(1s);
+    test.mesh.disconnect_devices(test.relay.id, test.child.id);
+    parent.send_frame(test.relay, FrameType::kReceipts, encode_receipt_batch(batch));
+    test.mesh.run_for(burst_time);
+    test.mesh.connect_devices(test.relay.id, test.child.id);
+    test.mesh.sent_frames.clear();
+    test.mesh.run_for(120ms);
+    EXPECT_EQ(test.count_relay_frames(FrameType::kReceipts), 1U) << burst_time.count();
+  }
 }
 
 TEST(Relay, LosesNoDownwardPacketInALossBurstThatMakesTheLinkSuspect) {
