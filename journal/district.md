@@ -84,9 +84,9 @@ A result took 8 s to reach the median pump, and 21 s at the 90th percentile.
 - **Route checks are the largest waste,** and not failovers. A late receipt makes a controller flag its retry, each relay on the path checks it, and congested relays refuse. With the faster receipts, relays started
   511 checks between 20 and 40 s after the cold start, instead of 16,756, but still 20,016 in the next 20 s, instead of 61,498.
 - A refusal took 20 hops where its request took 7, because a loss burst on its way started a path search. The answer to a route check now starts none at a failing link. With a delay of 3 s in place of that rule,
-  the refusals of one cell of 4,800 controllers took 1,260 hops instead of 2,300, in four samples of the cold start.
+  the refusals of one cell of 4,800 controllers took 310 hops a second instead of 570, from 50 to 90 s of its cold start.
 - A delay of 1.5 s for every search, instead of 0.3 s, removed 95% of that cell's search copies and about 15% of its hops. The pump took no more handshakes a second, and a command would wait longer at a failed relay, so it was not kept.
-- Few controllers fail over without a fault: 858 in the warm-up, whose first handshake took over 85 s, and 424 in the next 100 s. But about 500 a second prepare a standby's session, which is most of the third row.
+- Few controllers fail over without a fault: 858 in the warm-up, probably because their first handshake took over 85 s, and 424 in the next 100 s. But about 500 a second prepare a standby's session, which is most of the third row.
 - The summaries had not become idle before the order, because the cold start of the large cells had not ended. After it, version lists take 12,000 hops a second, and the empty packets 357,000 hops in all. A rotation therefore probably costs a node more than 1.3 times
   what it does with 12 pumps.
 - Memory was 10.4 GiB at the end of the warm-up, against 11.7 before, and 11.2 GiB at the order. It then rose to 16.7 GiB, probably by the trace of `--timing`. The peak without that option was not measured.
