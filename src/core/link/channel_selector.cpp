@@ -18,12 +18,6 @@ constexpr Duration kQuietProbeInterval = 1s;
 /// A jammed node searches after this many failures, because its neighbour may not know of the jam.
 constexpr unsigned kJammedSearchFailureCount = 2;
 constexpr unsigned kHandshakeSearchFailureCount = 4;
-constexpr unsigned kCongestedSearchFailureCount = 8;
-/// The failure excess grows only while over three quarters of the unicasts fail. Collisions beside
-/// a busy pump stay below that.
-constexpr int kAnswerWeight = 3;
-constexpr int kJamFailureExcess = 32;
-constexpr Duration kJamFailureTime = 5s;
 
 }  // namespace
 
@@ -57,8 +51,8 @@ void ChannelSelector::draw_data_channels(TransmitRequest& request) {
 
 void ChannelSelector::choose_control_channel(const Neighbor& neighbor, TransmitRequest& request) {
   if (const Instant now = environment_.get_time(); now >= probe_at_) {
-    const bool is_jam_sensed = interference_level_ != InterferenceLevel::kNone && !is_jam_inferred_;
-    probe_at_ = now + (is_jam_sensed ? kControlProbeInterval : kQuietProbeInterval);
+    probe_at_ = now + (interference_level_ == InterferenceLevel::kNone ? kQuietProbeInterval
+                                                                       : kControlProbeInterval);
     next_on_alternate_.clear();
   }
   request.prefers_alternate_control = next_on_alternate_.contains(neighbor.index);
@@ -77,13 +71,8 @@ void ChannelSelector::choose_control_channel(const Neighbor& neighbor, TransmitR
 bool ChannelSelector::try_start_search(const Neighbor& neighbor) {
   const Instant now = environment_.get_time();
   const unsigned failure_count = neighbor.quality.get_failure_count();
-  if (scheduler_.is_congested() && !is_jam_inferred_) {
-    // These failures are usually collisions, and each search would cause more of them. But short
-    // bursts of interference look like congestion too.
-    return is_control_channel_failing() && !scheduler_.is_dense() && neighbor.has_session() &&
-           failure_count >= kCongestedSearchFailureCount && failure_count % 4 == 0 &&
-           suspect_search_budget_.try_consume_token(now);
-  }
+  // These failures are collisions, and each search would cause more of them.
+  if (scheduler_.is_congested()) return false;
   // A search for a neighbour that is awake is one long strobe, during which the node is deaf.
   if (interference_level_ == InterferenceLevel::kNone && now < neighbor.awake_until) return false;
   if (answered_on_alternate_.contains(neighbor.index)) {
@@ -102,31 +91,10 @@ bool ChannelSelector::try_start_search(const Neighbor& neighbor) {
 }
 
 void ChannelSelector::record_result(const Neighbor* neighbor, const TransmitResult& result) {
-  const bool is_unicast = neighbor != nullptr && result.status != TransmitStatus::kCancelled;
-  if (is_unicast) infer_jam(result);
-  interference_level_ = is_jam_inferred_ ? InterferenceLevel::kLocal : result.interference_level;
+  interference_level_ = result.interference_level;
   if (result.failed_channel != kControlChannel) record_failed_channel(result.failed_channel);
-  if (is_unicast) record_control_result(neighbor->index, result);
-}
-
-bool ChannelSelector::is_control_channel_failing() const {
-  return failure_excess_ >= kJamFailureExcess &&
-         environment_.get_time() >= failing_since_ + kJamFailureTime;
-}
-
-/// The radio cannot sense interference that is weak or comes in short bursts. It shows when nearly
-/// all unicasts fail on kControlChannel, and one succeeds on kAlternateControlChannel.
-void ChannelSelector::infer_jam(const TransmitResult& result) {
-  if (!result.used_alternate_control) {
-    if (failure_excess_ == 0) failing_since_ = environment_.get_time();
-    const int change = result.answered_at ? -kAnswerWeight : 1;
-    failure_excess_ =
-        static_cast<std::uint8_t>(std::clamp(failure_excess_ + change, 0, 2 * kJamFailureExcess));
-    if (failure_excess_ == 0) is_jam_inferred_ = false;
-  } else if (result.answered_at && is_control_channel_failing() &&
-             interference_level_ == InterferenceLevel::kNone) {
-    is_jam_inferred_ = true;
-  }
+  if (neighbor != nullptr && result.status != TransmitStatus::kCancelled)
+    record_control_result(neighbor->index, result);
 }
 
 void ChannelSelector::record_control_result(NeighborIndex index, const TransmitResult& result) {

@@ -28,8 +28,6 @@ class ChannelSelector {
 
   bool try_start_search(const Neighbor& neighbor);
   void record_control_result(NeighborIndex index, const TransmitResult& result);
-  bool is_control_channel_failing() const;
-  void infer_jam(const TransmitResult& result);
   void record_failed_channel(std::uint8_t channel);
 
   Environment& environment_;
@@ -39,17 +37,12 @@ class ChannelSelector {
   /// The neighbours whose next strobe is on that channel.
   NeighborSet next_on_alternate_;
   Instant probe_at_{};
-  /// When `failure_excess_` was last zero.
-  Instant failing_since_{};
   RateLimiter<kSuspectSearchRate> suspect_search_budget_;
   RateLimiter<kJammedSearchRate> jammed_search_budget_;
   /// The data channels that failed last, which are not drawn: those of a jam, and one more.
   StaticVector<std::uint8_t, 5> failed_channels_;
   /// The unicasts to or from a pump that will still use its second channel.
   std::uint8_t pump_fallback_count_ = 0;
-  /// The recent unanswered unicasts on kControlChannel, less kAnswerWeight for each answered one.
-  std::uint8_t failure_excess_ = 0;
-  bool is_jam_inferred_ = false;
   InterferenceLevel interference_level_ = InterferenceLevel::kNone;
 };
 

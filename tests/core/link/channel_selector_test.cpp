@@ -31,15 +31,6 @@ class ChannelSelectorTest : public testing::Test {
       neighbor.quality.record_result(result, kControlFlow, environment.get_time(), {});
     }
   }
-  /// Unicasts on kControlChannel for 20 s, of which one in `answer_period` is answered.
-  void record_control_unicasts(int answer_period) {
-    for (int count = 1; count <= 200; ++count) {
-      TransmitResult result;
-      if (count % answer_period == 0) result.answered_at = Instant{};
-      selector.record_result(&neighbor, result);
-      mesh.run_for(100ms);
-    }
-  }
 
   TestMesh mesh;
   Environment& environment = mesh.add_device<ScriptedDevice>(NodeId{2}).get_environment();
@@ -59,21 +50,6 @@ TEST_F(ChannelSelectorTest, LinkStaysOnTheAlternateChannelNearAJam) {
   record_alternate_answers(InterferenceLevel::kNearby);
   mesh.run_for(30s);
   EXPECT_TRUE(build_request().prefers_alternate_control);
-}
-
-TEST_F(ChannelSelectorTest, InfersAJamWhileOnlyTheAlternateChannelWorks) {
-  record_control_unicasts(10);
-  EXPECT_EQ(selector.get_interference_level(), InterferenceLevel::kNone);
-  record_alternate_answers(InterferenceLevel::kNone);
-  EXPECT_EQ(selector.get_interference_level(), InterferenceLevel::kLocal);
-  record_control_unicasts(1);
-  EXPECT_EQ(selector.get_interference_level(), InterferenceLevel::kNone);
-}
-
-TEST_F(ChannelSelectorTest, InfersNoJamFromTheCollisionsOfABusyChannel) {
-  record_control_unicasts(3);
-  record_alternate_answers(InterferenceLevel::kNone);
-  EXPECT_EQ(selector.get_interference_level(), InterferenceLevel::kNone);
 }
 
 TEST_F(ChannelSelectorTest, JammedNodeSearchesOnlyIfTheChannelIsNotCongested) {

@@ -95,28 +95,6 @@ TEST(InterferenceTest, RestartedNodeFindsItsNeighborUnderInterferenceThatItCanno
   EXPECT_GE(adopted_count, kSeedCount * 3 / 4);
 }
 
-TEST(InterferenceTest, ReadingsPassShortBurstsThatLookLikeCongestion) {
-  const Outcome outcome = SimulatedMesh(R"(
-    warmup_s = 30
-    duration_s = 90
-    drain_s = 120
-    field = { node_count = 50, width_m = 1500, height_m = 450 }
-    radio = { profile = "oqpsk-250k", power = "always_on" }
-    traffic = { commands_per_s = 0.1 }
-    [[event]]
-    at_s = 1
-    action = "interfere"
-    rect = [0, 0, 1500, 450]
-    channels = [0, 1, 2, 3]
-    snr_db = 20
-    duty = 0.6
-    burst_ms = 0.2)")
-                              .run_and_check();
-  const auto& readings = outcome.report["readings"];
-  EXPECT_EQ(readings["delivered"], readings["sent"]);
-  EXPECT_LT(readings["latency_s"]["p50"], 30);
-}
-
 TEST(FalseWakeTest, AttackersAtEveryTenthNodeDoNotSlowTheWave) {
   const Outcome outcome = SimulatedMesh(R"(
     warmup_s = 20
