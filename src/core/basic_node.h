@@ -87,6 +87,7 @@ class BasicNode : public Node, private NetworkClient {
     transport_.handle_receipt(origin, receipt);
   }
   void handle_state_change() final { transport_.handle_state_change(); }
+  void handle_key_adoption() final { transport_.handle_key_adoption(); }
 
   Identity identity_;
   PageMap pages_;

@@ -148,8 +148,14 @@ void Mesh::handle_state_change() {
 
 void Mesh::handle_key_adoption() {
   may_have_new_key_ = true;
+  if (key_manager_.has_final_key()) {
+    // Every neighbour gets this key, but one that has it first never gets the drawn key.
+    for (const NeighborIndex index : links_.neighbors.get_sessions())
+      LinkCipher::release_unproven_key(links_.neighbors[index]);
+  }
   monitor_.handle_key_adoption();
   dissemination_.handle_key_adoption();
+  client_.handle_key_adoption();
 }
 
 bool Mesh::is_reachable(NodeId destination) const {

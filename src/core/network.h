@@ -108,6 +108,8 @@ class NetworkClient {
   virtual void handle_receipt(NodeId origin, const Receipt& receipt) = 0;
   /// The RevocationLog's state has changed.
   virtual void handle_state_change() = 0;
+  /// The node has adopted a key of that state, possibly in place of another.
+  virtual void handle_key_adoption() {}
 
  protected:
   ~NetworkClient() = default;

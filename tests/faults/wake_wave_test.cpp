@@ -86,6 +86,71 @@ TEST_F(WakeWaveHeavyTest, NoBeaconSeparatesTheWaveFromTheKey) {
   EXPECT_THAT(early_ids, testing::IsEmpty());
 }
 
+TEST_F(WakeWaveHeavyTest, NodesStayAwakeForTheConfirmationsAndThenSleep) {
+  const auto measure_sleep_share = [&](ScenarioTime from, ScenarioTime to) {
+    const auto sum_sleep_times = [&](ScenarioTime time) {
+      mesh.simulation.run_until(time);
+      Duration sum{};
+      for (const NodeId id : make_id_range(2, kNodeCount))
+        sum += mesh.simulation.get_node(id).get_radio_usage().sleep_time;
+      return sum;
+    };
+    const Duration start_sum = sum_sleep_times(from);
+    return to_seconds(sum_sleep_times(to) - start_sum) / to_seconds((kNodeCount - 1) * (to - from));
+  };
+  EXPECT_LT(measure_sleep_share(11s, 12500ms), 0.02);
+  EXPECT_GT(measure_sleep_share(18s, 20s), 0.8);
+}
+
+TEST_F(WakeWaveHeavyTest, BeaconsHaveShortStrobesWhileTheMeshIsAwake) {
+  std::size_t beacon_count = 0;
+  std::size_t strobe_count = 0;
+  mesh.simulation.run_until(11500ms);
+  mesh.simulation.add_tap([&](const radio::Transmission& transmission) {
+    beacon_count += FrameType{transmission.bytes[0]} == FrameType::kBeacon;
+    strobe_count += FrameType{transmission.bytes[0]} == FrameType::kBroadcastStrobe;
+  });
+  mesh.simulation.run_until(12500ms);
+  EXPECT_GT(beacon_count, 0);
+  EXPECT_LT(strobe_count, 30 * beacon_count);  // A full strobe has about 180.
+}
+
+TEST(WakeWaveTest, PacketsAvoidAFailedLinkWhileTheMeshIsAwake) {
+  FaultScenario scenario(PowerMode::kLow, 4, 3);
+  scenario.traffic.reading_interval = 1h;
+  scenario.add_rotation(10s, {kPump});
+  FaultMesh mesh(scenario);
+  constexpr NodeId kSender{4};
+  std::optional<NodeId> next_hop;
+  std::size_t strobe_count = 0;
+  std::size_t packet_count = 0;
+  mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
+    if (sender != kSender || frame.header.type != FrameType::kPacket) return;
+    ++packet_count;
+    if (!next_hop) next_hop = frame.header.destination;
+  });
+  const auto send_reading = [&](ScenarioTime time) {
+    mesh.simulation.run_until(time);
+    mesh.simulation.get_node(kSender).post_call(
+        [](Node& node) { ASSERT_TRUE(node.send_message(kPump, to_bytes("reading"))); });
+  };
+  mesh.simulation.run_until(11400ms);
+  next_hop.reset();
+  send_reading(11400ms);
+  mesh.simulation.run_until(11500ms);
+  mesh.set_link_blocked(kSender, next_hop.value(), true);
+  mesh.simulation.add_tap([&](const radio::Transmission& transmission) {
+    strobe_count += mesh.run->get_field().get_id(transmission.sender) == kSender &&
+                    FrameType{transmission.bytes[0]} == FrameType::kStrobe &&
+                    Reader(transmission.bytes.subspan(1)).read_node_id() == next_hop;
+  });
+  packet_count = 0;
+  for (ScenarioTime time = 11500ms; time < 11600ms; time += 20ms) send_reading(time);
+  mesh.simulation.run_until(11610ms);
+  EXPECT_GE(packet_count, 5);
+  EXPECT_EQ(strobe_count, 4);  // The attempts of the first request.
+}
+
 TEST(WakeWaveTest, StartsBeforeTheSignatureCheckOfTheHandOver) {
   FaultScenario scenario(PowerMode::kLow, 3, 1);
   scenario.add_rotation(10s, {NodeId{3}});

@@ -29,6 +29,7 @@ class ControllerTransport {
   }
   void handle_receipt(NodeId origin, const Receipt& receipt);
   void handle_state_change();
+  void handle_key_adoption() { confirmer_.handle_key_adoption(); }
 
   void run_timers();
   /// When run_timers() is due. It depends on the Network's reachability and capacity.

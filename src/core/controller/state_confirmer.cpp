@@ -8,8 +8,8 @@ namespace fieldmesh {
 namespace {
 
 /// A neighbour of the pump holds its batch for this time, and for this many frame times more.
-constexpr Duration kMaxConfirmationHold = 600ms;
-constexpr int kConfirmationHoldFrameTimes = 400;
+constexpr Duration kMaxConfirmationHold = 400ms;
+constexpr int kConfirmationHoldFrameTimes = 300;
 /// The hold halves at this route cost. It falls with every hop, however deep the mesh is.
 constexpr std::uint32_t kHalfHoldRouteCost = 10;
 /// After its own batch, a relay sends at most one that is not full in this many frame times.
@@ -23,6 +23,10 @@ void StateConfirmer::handle_state_change() {
   batch_ = start_confirmation_batch(context_.revocations.get_state().digest);
   is_own_entry_due_ = true;
   held_from_ = context_.clock.get_time();
+}
+
+void StateConfirmer::handle_key_adoption() {
+  if (is_own_entry_due_) held_from_ = context_.clock.get_time();
 }
 
 Duration StateConfirmer::get_merge_interval() const {

@@ -18,6 +18,8 @@ class StateConfirmer {
       : context_(context), session_(session) {}
 
   void handle_state_change();
+  /// Restarts the hold, because the next hop may lack that key for a little longer.
+  void handle_key_adoption();
   /// As in NetworkClient.
   bool merge_segment(NodeId destination, Segment& segment);
   void run_timers();
@@ -30,7 +32,7 @@ class StateConfirmer {
   const ControllerSession& session_;
   /// Empty unless a batch is held. It has room for the controller's own entry.
   Segment batch_;
-  /// The change of the state while `is_own_entry_due_`, and then the departure of the last batch.
+  /// The latest state or key while `is_own_entry_due_`, and then the departure of the last batch.
   Instant held_from_{};
   bool is_own_entry_due_ = false;
 };

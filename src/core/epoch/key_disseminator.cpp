@@ -63,6 +63,10 @@ void KeyDisseminator::handle_key_adoption() {
 
 void KeyDisseminator::transmit_next(Instant now) {
   const Phase phase = phase_;
+  if (phase == Phase::kRepeatRepair) {
+    expires_at_ = kNever;
+    return send_statuses(/*is_last_repair=*/true);
+  }
   // The generator repeats its offer unless a neighbour has passed the key on.
   const bool is_only_holder = coverage_.holders.empty();
   const bool is_late_offer_due = phase == Phase::kRepairBridges && draw_late_offer();
@@ -76,6 +80,11 @@ void KeyDisseminator::transmit_next(Instant now) {
     expires_at_ = now + environment_.draw_delay(get_repair_delay(), 2 * get_repair_delay());
   } else if (phase == Phase::kRepairAll || is_only_holder) {
     send_statuses(/*is_last_repair=*/true);
+    // While the mesh is awake, beacons are too short to reach a node that sleeps.
+    if (phase == Phase::kRepairAll && links_.duty_cycle.is_mesh_awake(now)) {
+      phase_ = Phase::kRepeatRepair;
+      expires_at_ = now + environment_.get_reply_timeout();
+    }
   } else if (!links_.scheduler.is_dense()) {  // There, every node hears some offer.
     send_statuses(/*is_last_repair=*/false);
     phase_ = Phase::kRepairAll;
@@ -131,7 +140,7 @@ void KeyDisseminator::broadcast_offer() {
 void KeyDisseminator::send_statuses(bool is_last_repair) {
   // Anyone can send an offer in a neighbour's name, so the last repair ignores the coverage.
   const NeighborSet candidates =
-      phase_ == Phase::kRepairAll ? links_.neighbors.get_sessions() : find_unserved(UINT8_MAX);
+      phase_ >= Phase::kRepairAll ? links_.neighbors.get_sessions() : find_unserved(UINT8_MAX);
   NeighborSet silent;
   for (const NeighborIndex index : links_.neighbors.get_sessions()) {
     if (links_.neighbors[index].heard_at <= adopted_at_) silent.insert(index);

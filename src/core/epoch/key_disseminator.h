@@ -41,7 +41,7 @@ class KeyDisseminator final : public FrameSource {
   void handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& /*result*/) override {}
 
  private:
-  enum class Phase : std::uint8_t { kOffer, kRepairBridges, kRepairAll };
+  enum class Phase : std::uint8_t { kOffer, kRepairBridges, kRepairAll, kRepeatRepair };
 
   /// What has been overheard about one key. It is unauthenticated, and only saves frames.
   struct Coverage {

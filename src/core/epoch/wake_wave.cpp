@@ -11,6 +11,8 @@ namespace {
 constexpr int kMaxFreeHashCount = 3;
 /// The offers and their repairs around a node end this long after its adoption.
 constexpr int kKeyFrontContentionTimes = 12;
+/// The confirmations reach their pumps, and the summaries the other pumps, within this time.
+constexpr int kConfirmationReplyTimeouts = 24;
 
 }  // namespace
 
@@ -43,6 +45,7 @@ void WakeWave::start_wave(const OrderToken& order_token, Role role) {
 bool WakeWave::try_join_wave(const OrderToken& wake_token, Role role) {
   if (!tokens_.try_use_wake_token(wake_token)) return false;
   const Instant now = environment_.get_time();
+  role_ = role;
   key_expected_until_ = now + kKeyWaitReplyTimeouts * environment_.get_reply_timeout();
   links_.duty_cycle.defer_beacons(now + get_front_timeout());
   if (now >= neighbors_awake_until_) request_strobe(wake_token, role);
@@ -69,12 +72,31 @@ void WakeWave::handle_key_adoption(bool is_awaiting_final_key) {
         (is_awaiting_final_key ? get_front_timeout()
                                : kKeyFrontContentionTimes * environment_.get_contention_time()));
     links_.transmitter.withdraw_keyed_frames();  // The offer goes first.
+    await_confirmations();
   }
   // A key that some node has generated after a timeout is probably not the last.
   if (!is_awaiting_final_key &&
       get_key_origin(links_.keys.get_adopted_key().commitment) < KeyOrigin::kTimeout)
     key_expected_until_ = {};
   if (are_neighbors_awake()) record_progress();
+}
+
+void WakeWave::await_confirmations() {
+  const Duration timeout = environment_.get_reply_timeout();
+  const Duration awake_time = kConfirmationReplyTimeouts * timeout;
+  links_.duty_cycle.keep_awake(awake_time);
+  // In a dense layout, longer paths and prompt retries would add to the contention.
+  if (role_ == Role::kSource || links_.scheduler.is_dense()) return;
+  const Instant until = environment_.get_time() + awake_time - timeout;
+  links_.duty_cycle.set_mesh_awake_until(until);
+  assume_neighbors_awake(until);
+}
+
+void WakeWave::assume_neighbors_awake(Instant until) {
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    Instant& awake_until = links_.neighbors[index].awake_until;
+    awake_until = std::max(awake_until, until);
+  }
 }
 
 void WakeWave::wake_speculatively() {
@@ -118,9 +140,7 @@ void WakeWave::stay_awake(Instant now) {
   // The neighbours started their periods up to a few hop times earlier.
   neighbors_awake_until_ = now + awake_time - environment_.get_reply_timeout();
   links_.duty_cycle.join_wave(awake_time, neighbors_awake_until_ - now);
-  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
-    links_.neighbors[index].awake_until = neighbors_awake_until_;
-  }
+  assume_neighbors_awake(neighbors_awake_until_);
 }
 
 void WakeWave::transmit_next(Instant now) {

@@ -66,6 +66,9 @@ class WakeWave final : public FrameSource {
   Duration get_front_timeout() const;
   void request_strobe(const OrderToken& token, Role role);
   void stay_awake(Instant now);
+  /// Keeps the radio on for the confirmations and summaries that follow the key.
+  void await_confirmations();
+  void assume_neighbors_awake(Instant until);
 
   Environment& environment_;
   Links& links_;
@@ -77,6 +80,8 @@ class WakeWave final : public FrameSource {
   Instant key_expected_until_{};
   /// Until then, a further wake frame without a usable token uses no budget.
   Instant tokenless_wake_until_{};
+  /// In the last wave. A source may have missed the rotation, whose other nodes are asleep again.
+  Role role_ = Role::kSource;
   RateLimiter<kWakeRate> budget_;
   RateLimiter<kDistantTokenRate> distant_token_budget_;
 };

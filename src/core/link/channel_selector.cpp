@@ -49,14 +49,15 @@ void ChannelSelector::draw_data_channels(TransmitRequest& request) {
   }
 }
 
-void ChannelSelector::choose_control_channel(const Neighbor& neighbor, TransmitRequest& request) {
+void ChannelSelector::choose_control_channel(const Neighbor& neighbor, bool is_awake,
+                                             TransmitRequest& request) {
   if (const Instant now = environment_.get_time(); now >= probe_at_) {
     probe_at_ = now + (interference_level_ == InterferenceLevel::kNone ? kQuietProbeInterval
                                                                        : kControlProbeInterval);
     next_on_alternate_.clear();
   }
   request.prefers_alternate_control = next_on_alternate_.contains(neighbor.index);
-  if (!try_start_search(neighbor)) return;
+  if (!try_start_search(neighbor, is_awake)) return;
   request.prefers_alternate_control = true;
   const Duration visit_interval = environment_.get_visit_interval();
   if (request.start) {
@@ -68,13 +69,13 @@ void ChannelSelector::choose_control_channel(const Neighbor& neighbor, TransmitR
   }
 }
 
-bool ChannelSelector::try_start_search(const Neighbor& neighbor) {
+bool ChannelSelector::try_start_search(const Neighbor& neighbor, bool is_awake) {
   const Instant now = environment_.get_time();
   const unsigned failure_count = neighbor.quality.get_failure_count();
   // These failures are collisions, and each search would cause more of them.
   if (scheduler_.is_congested()) return false;
   // A search for a neighbour that is awake is one long strobe, during which the node is deaf.
-  if (interference_level_ == InterferenceLevel::kNone && now < neighbor.awake_until) return false;
+  if (interference_level_ == InterferenceLevel::kNone && is_awake) return false;
   if (answered_on_alternate_.contains(neighbor.index)) {
     // Its visits may have become rare again.
     return failure_count % 4 == 3 && jammed_search_budget_.try_consume_token(now);

@@ -14,8 +14,8 @@ class ChannelSelector {
   void choose_data_channels(const Neighbor& neighbor, TransmitRequest& request);
   void draw_data_channels(TransmitRequest& request);
   /// Sets the control channel of a unicast that is otherwise complete. A search for the neighbour's
-  /// rare visit also changes its attempts.
-  void choose_control_channel(const Neighbor& neighbor, TransmitRequest& request);
+  /// rare visit also changes its attempts. `is_awake` is true if its receiver should be on.
+  void choose_control_channel(const Neighbor& neighbor, bool is_awake, TransmitRequest& request);
   /// `neighbor` is null for a broadcast.
   void record_result(const Neighbor* neighbor, const TransmitResult& result);
   /// As of the last transmission.
@@ -26,7 +26,7 @@ class ChannelSelector {
   static constexpr RateLimit kSuspectSearchRate{3, 16s};
   static constexpr RateLimit kJammedSearchRate{8, 2s};
 
-  bool try_start_search(const Neighbor& neighbor);
+  bool try_start_search(const Neighbor& neighbor, bool is_awake);
   void record_control_result(NeighborIndex index, const TransmitResult& result);
   void record_failed_channel(std::uint8_t channel);
 

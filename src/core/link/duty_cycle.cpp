@@ -120,6 +120,8 @@ bool DutyCycle::record_result(Neighbor& neighbor, const TransmitResult& result) 
   if (scheduler_.is_saturated()) stay_awake_for_exchange();
   if (result.receiver) record_report(neighbor, *result.receiver);
   const Instant now = environment_.get_time();
+  // The failures of a loss burst have ended the assumption, or the neighbour has just woken.
+  if (result.answered_at) neighbor.awake_until = std::max(neighbor.awake_until, mesh_awake_until_);
   const Instant burst_end = now + environment_.get_contention_time() / 2 + kBurstPreparationTime;
   if (result.acknowledged_count >= kMaxBurstFrameCount) {
     neighbor.awake_until = std::max(neighbor.awake_until, burst_end);

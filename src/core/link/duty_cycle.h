@@ -43,6 +43,10 @@ class DutyCycle {
   void keep_awake(Duration duration);
   /// As keep_awake(), and the radio ignores wake strobes for `ignore_duration`.
   void join_wave(Duration duration, Duration ignore_duration);
+  /// Until this instant, every neighbour with the new key is awake for a rotation's confirmations.
+  void set_mesh_awake_until(Instant until) { mesh_awake_until_ = until; }
+  Instant get_mesh_awake_until() const { return mesh_awake_until_; }
+  bool is_mesh_awake(Instant now) const { return now < mesh_awake_until_; }
   /// The strobes of a beacon occupy the channel for longer than a front of a rotation takes to
   /// pass.
   void defer_beacons(Instant until) { beacons_deferred_until_ = until; }
@@ -93,6 +97,7 @@ class DutyCycle {
   std::size_t burst_frame_count_ = 0;
   Instant burst_started_at_{};
   Instant beacons_deferred_until_{};
+  Instant mesh_awake_until_{};
 };
 
 }  // namespace fieldmesh

@@ -56,6 +56,11 @@ void LinkCipher::record_proven_key(Neighbor& neighbor, KeyId key_id) const {
   }
 }
 
+void LinkCipher::release_unproven_key(Neighbor& neighbor) {
+  std::optional<TrafficKey>& traffic_key = neighbor.session.traffic_key;
+  if (traffic_key && traffic_key->id != neighbor.shown_key_id) traffic_key.reset();
+}
+
 tl::expected<LinkCipher::OpenedTraffic, DropReason> LinkCipher::open_traffic(
     const LinkSession& session, const Frame& frame, LinkPayload& payload) {
   // Key ids are short and may collide, so every key with the frame's id is tried.

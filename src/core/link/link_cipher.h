@@ -36,6 +36,8 @@ class LinkCipher {
   /// Returns the link to the adopted key if a beacon of `neighbor` under `key_id` has proven it.
   /// The neighbour may have discarded the competitor that it proved earlier.
   void record_proven_key(Neighbor& neighbor, KeyId key_id) const;
+  /// Returns the link to the adopted key unless `neighbor` has shown the one in use.
+  static void release_unproven_key(Neighbor& neighbor);
 
  private:
   struct OpenedTraffic {

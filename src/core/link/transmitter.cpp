@@ -137,7 +137,9 @@ void Transmitter::withdraw_keyed_frames() {
 }
 
 void Transmitter::start_unicast(const Neighbor& neighbor, TransmitRequest& request) {
-  channels_.choose_control_channel(neighbor, request);
+  const Instant now = environment_.get_time();
+  channels_.choose_control_channel(
+      neighbor, now < neighbor.awake_until || duty_cycle_.is_mesh_awake(now), request);
   start_transmit(request);
 }
 

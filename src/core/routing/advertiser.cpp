@@ -85,6 +85,11 @@ void Advertiser::announce_withdrawal() {
   trigger_beacon(environment_.get_reply_timeout());
 }
 
+bool Advertiser::is_refreshing_routes() const {
+  const Instant now = environment_.get_time();
+  return now < route_refresh_ends_at_ || links_.duty_cycle.is_mesh_awake(now);
+}
+
 void Advertiser::announce_route_refresh(Duration delay) {
   if (!is_refreshing_routes() || links_.scheduler.is_dense())
     return trigger_beacon(environment_.get_reply_timeout());
@@ -155,6 +160,11 @@ void Advertiser::transmit_background_frame(Instant /*now*/) {
 
 void Advertiser::transmit_beacon(Instant now) {
   const bool has_key = links_.keys.has_key();
+  // The full strobes of the beacons that new routes trigger would congest the confirmations.
+  const bool is_full_strobe_needless = links_.duty_cycle.is_mesh_awake(now) &&
+                                       !links_.scheduler.is_dense() &&
+                                       next_broadcast_mode_ == BroadcastMode::kAllInPhase;
+  const bool is_short = now < beacon_at_ ? is_refreshing_routes() : is_full_strobe_needless;
   const Beacon beacon{
       .boot_id = links_.boot_id,
       .counter = ++links_.beacon_counter,
@@ -164,7 +174,7 @@ void Advertiser::transmit_beacon(Instant now) {
       .density = links_.scheduler.get_reported_density(),
       .live_neighbors = links_.neighbors.build_filter(),
       .adverts = has_key && is_enabled_ ? select_adverts(now) : RouteAdverts{},
-      .is_route_refresh = is_refreshing_routes() && now < beacon_at_};
+      .is_route_refresh = is_short};
   links_.duty_cycle.set_advertised_load(beacon.load);
   for (const RouteAdvert& advert : beacon.adverts) {
     Route& route = *table_.find_route(advert.pump_id);

@@ -26,7 +26,7 @@ class Advertiser final : public FrameSource {
   void send_probe_beacon();
   void handle_state_change();
   /// True while the neighbours are still awake from the rotation.
-  bool is_refreshing_routes() const { return environment_.get_time() < route_refresh_ends_at_; }
+  bool is_refreshing_routes() const;
   /// During that time, sends beacons with short strobes from `delay` on. Afterwards, triggers one.
   void announce_route_refresh(Duration delay);
   void send_update(NeighborIndex neighbor);

@@ -20,6 +20,15 @@ constexpr Cost kSleepingHopCost = 3 * kUnitCost;
 constexpr unsigned kDetourFailureCount = 3;
 /// From this many failures, a backlog takes a parallel path instead of waiting out a loss burst.
 constexpr unsigned kLossBurstFailureCount = 2;
+/// Between awake nodes, the backoff after a failure is far shorter than a loss burst. So for this
+/// long after it, the link costs this much more.
+constexpr Duration kFailedLinkTime = 100ms;
+constexpr Cost kFailedLinkCost = 3 * kUnitCost;
+
+bool has_failed_recently(const Neighbor& neighbor, Instant now) {
+  return neighbor.quality.get_failure_count() > 0 &&
+         now < neighbor.quality.get_retry_time() + kFailedLinkTime;
+}
 
 bool needs_detour(const Neighbor& neighbor, Flow flow, Instant now) {
   return !neighbor.accepts_traffic(now, flow) &&
@@ -36,6 +45,8 @@ bool has_failed_once(const Neighbor& neighbor) {
 NextHop NextHops::choose_next_hop(const Packet& packet, Instant now,
                                   bool allows_longer_path) const {
   const Flow flow = packet.get_flow();
+  // The confirmations are a brief backlog at most relays, which one loss burst would stall.
+  allows_longer_path |= links_.duty_cycle.is_mesh_awake(now);
   Neighbor* target = neighbors_.find_alive(packet.detour_target);
   if (target != nullptr && (packet.is_downward() || !target->quality.is_suspect())) {
     // The source cannot know the quality of this link, and usually has a better detour.
@@ -90,6 +101,7 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
                     std::uint64_t{to_underlying(neighbors_[index].id)} << 24U | salt << 48U);
   };
   const bool is_from_pump = routes_.find_route(packet.origin) != nullptr;
+  const bool is_mesh_awake = links_.duty_cycle.is_mesh_awake(now);
   auto best = available.find_minimum([&](NeighborIndex index) {
     const Neighbor& neighbor = neighbors_[index];
     // The retries on a weak link drain this node too.
@@ -98,6 +110,7 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
     // A packet between pumps keeps to the path that they have woken.
     const bool leaves_path = is_from_pump && !neighbor.is_pump && neighbor.awake_until <= now;
     return routes_.get_cost_via(*route, index) + (leaves_path ? kSleepingHopCost : 0) +
+           (is_mesh_awake && has_failed_recently(neighbor, now) ? kFailedLinkCost : 0) +
            (environment_.is_low_power() ? drain_cost : neighbor.load.level) +
            get_noise(index, 0) % kSpreadCost;
   });
@@ -112,7 +125,8 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
   if (best) {
     // Two hidden senders with the same period meet at one sample every time, so leaving a relay at
     // its first failure would drain the alternate for good.
-    for (const NeighborIndex index : environment_.is_low_power() ? failed_once : NeighborSet{}) {
+    for (const NeighborIndex index :
+         environment_.is_low_power() && !is_mesh_awake ? failed_once : NeighborSet{}) {
       if (neighbors_[index].load.drain_cost + kUnitCost < neighbors_[*best].load.drain_cost)
         return choose_direct(&neighbors_[index], flow, now);
     }

@@ -65,6 +65,30 @@ TEST_F(FinalKeyTest, PumpThatIsHandedTheOrderDrawsNoKey) {
   expect_final_key({&pump});
 }
 
+TEST_F(FinalKeyTest, LinkLeavesADrawnKeyThatItsOtherEndNeverGot) {
+  std::vector<KeyId> packet_key_ids;
+  mesh.should_drop = [&](const FrameHeader& header) {
+    if (header.source == relay.id && header.type == FrameType::kPacket)
+      packet_key_ids.push_back(header.key_id);
+    // The relay hears only the pump's offers, so nothing but the adoption can switch the link.
+    return header.source != pump.id || header.type != FrameType::kKeyOffer;
+  };
+  const ByteVector order = mesh.sign_revocation(NodeId{99});
+  ASSERT_TRUE(relay.get_node().submit_order(order));
+  ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("reading")));
+  mesh.run_for(200ms);
+  ASSERT_FALSE(packet_key_ids.empty());
+  ASSERT_EQ(packet_key_ids.back(), get_key_id(relay.get_status().key_commitment.value()));
+
+  ASSERT_TRUE(pump.get_node().submit_order(order));
+  mesh.run_for(100ms);
+  expect_final_key({&relay});
+  packet_key_ids.clear();
+  mesh.run_for(1s);
+  ASSERT_FALSE(packet_key_ids.empty());
+  EXPECT_EQ(packet_key_ids.front(), get_key_id(pump.get_status().key_commitment.value()));
+}
+
 TEST_F(FinalKeyTest, InsiderCannotReplaceItEvenAfterARestart) {
   submit_order(far, mesh.sign_revocation(NodeId{99}));
   expect_final_key();

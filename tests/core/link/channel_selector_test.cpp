@@ -11,7 +11,7 @@ class ChannelSelectorTest : public testing::Test {
  protected:
   TransmitRequest build_request() {
     TransmitRequest request;
-    selector.choose_control_channel(neighbor, request);
+    selector.choose_control_channel(neighbor, /*is_awake=*/false, request);
     return request;
   }
   void record_alternate_answers(InterferenceLevel level) {
