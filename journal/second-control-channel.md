@@ -75,3 +75,7 @@ The fastest design under interference took the collisions beside a busy pump for
 So a wrong inference must be cheap: the chosen design keeps probing channel 0. The fourth row left the currents of a quiet field and of one with 20% loss within 2%.
 
 **What remains.** With short bursts over a whole field of light traffic, the first readings still take up to 80 s, because a sender needs 32 failures. Before, almost none arrived.
+
+**Withdrawn.** With 40,000 nodes and no interference, single nodes strobed for 2 s after a rotation, probably because one failing link had made them infer a jam.
+With the inference, the last confirmation came after 3.4 s in the mean of 15 rotations, and without it after 2.3 s in that of 18. No searches for awake neighbours cured that as well (2.1 s),
+but `cold_start_13333` had also become slower at that commit. `second-control-channel.patch` applies to the commit "Stop inferring a jam that the radio cannot sense".
