@@ -79,3 +79,6 @@ So a wrong inference must be cheap: the chosen design keeps probing channel 0. T
 **Withdrawn.** With 40,000 nodes and no interference, single nodes strobed for 2 s after a rotation, probably because one failing link had made them infer a jam.
 With the inference, the last confirmation came after 3.4 s in the mean of 15 rotations, and without it after 2.3 s in that of 18. No searches for awake neighbours cured that as well (2.1 s),
 but `cold_start_13333` had also become slower at that commit. `second-control-channel.patch` applies to the commit "Stop inferring a jam that the radio cannot sense".
+A wrong inference was not cheap after all: on a leaf, which sends once in 30 s, it lasted until 22 unicasts had been answered. The fields of 1,000 nodes on which it was chosen had no rotation.
+
+**Test.** `test_readings_pass_short_bursts_of_interference`, an expected failure.

@@ -66,6 +66,22 @@ event = [
   { at_s = 0, action = "steal", nodes = { near = [150, 150], count = 1 }, attacks = ["sinkhole"] },
 ]
 """
+SHORT_BURSTS_SCENARIO = """
+warmup_s = 30
+duration_s = 90
+drain_s = 120
+field = { node_count = 50, width_m = 1500, height_m = 450 }
+radio = { profile = "oqpsk-250k", power = "always_on" }
+traffic = { commands_per_s = 0.1 }
+[[event]]
+at_s = 1
+action = "interfere"
+rect = [0, 0, 1500, 450]
+channels = [0, 1, 2, 3]
+snr_db = 20
+duty = 0.6
+burst_ms = 0.2
+"""
 # Strips of 440 nodes on oqpsk-250k at 20% loss.
 STRIP_SEEDS = [1200380, 1202376, 1218963, 1210657]
 # Yards on oqpsk-250k with several revoked thieves.
@@ -169,6 +185,12 @@ def test_loop_beside_a_yard_ends_within_30_s(bin_directory: Path, tmp_path: Path
     path = write_scenario(tmp_path, scenario)
     for seed in range(1, 21):
         assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
+
+
+@mark_known_issue("short bursts look like congestion, so no sender tries the second channel")
+def test_readings_pass_short_bursts_of_interference(bin_directory: Path, tmp_path: Path) -> None:
+    report = run_simulation(bin_directory, write_scenario(tmp_path, SHORT_BURSTS_SCENARIO))
+    check_violations(report, "eventual_delivery", "traffic_flows")
 
 
 @mark_known_issue("the airtime of several revoked thieves adds up to jamming")
