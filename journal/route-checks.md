@@ -113,3 +113,19 @@ the second itself. In `insiders_600`, seeds 11 to 18, the slowest readings went 
 - A relay that poses as congested, when every other path leads back through its neighbour. Only a retraction would reveal the long way round, and in a real overload every relay of a chain would retract.
 - The relays before a selective dropper sample the same packets, so some distrust an honest next hop for a few minutes. A notice from the relay that has rerouted would prevent that, but a thief could send it too.
 - Eight selective droppers beside one pump make a few readings take 30 to 50 s each time that a salt or verdict expires.
+
+## A verdict on the only path
+
+**Problem.** `SelectiveThiefTest` failed after an unrelated change: behind a relay that drops half of all packets, one reading took 34.8 s. The change was not the cause, because that seed had taken 29.98 s before, and 18 of 150 other seeds had failed too.
+A check through such a relay succeeds one time in four. So the honest relays before it distrusted their only next hops, and the controller had no route for 17 s.
+
+| Design | Seeds of that field with a violation | Slowest reading, mean of the seeds |
+| --- | --- | --- |
+| An unconfirmed silent verdict lasts 20 s | 81 of 500 | 21.5 s |
+| Its checks do not back off | 11 of 150 | 18.4 s |
+| Without another route, it expires one check after the second comparison | 43 of 500 | 19.2 s |
+| The same after the first comparison | 31 of 500 | 17.4 s |
+| **Without another route at the second comparison, it ends at once** | 49 of 500 | 19.7 s |
+
+More checks would add to their storm in an overloaded cell. A shortened expiry also ends a verdict whose other path appears a moment later, before it can be confirmed. The chosen rule does neither.
+Four seeds of `sinkholes_10` had the same slowest reading with and without it. One seed in ten still has a message later than 30 s.

@@ -466,8 +466,13 @@ void RouteChecker::skip_check(Suspicion& entry) {
     return schedule_check(entry, is_repeated ? Check::kFirst : Check::kNone,
                           take_check_interval(entry));
   }
-  if (was_comparison && entry.verdict == Verdict::kSilent)
-    return schedule_check(entry, Check::kRepeated, {});
+  if (was_comparison && entry.verdict == Verdict::kSilent) {
+    // A route request has had the time of a whole check to find another path. Without one, the
+    // distrust only cuts the node off, as it does each honest relay before one that drops packets.
+    const bool is_only_path = entry.confirmation_count == 0 && entry.backoff_count > 0 &&
+                              !entry.is_advert_withheld && find_other_hop(entry) == nullptr;
+    return is_only_path ? trust_neighbor(entry) : schedule_check(entry, Check::kRepeated, {});
+  }
   if (was_comparison) {
     // A lossy path is better than none.
     entry.confirmation_count = 0;
