@@ -46,3 +46,5 @@ Commit 4598a633, seed 1. Times are seconds from the hand-over. Shares are of all
 
 The nodes are almost never busy, so less work would gain little. Up to the key they wait for the wave, and afterwards for each other's radios.
 The long tail of the confirmations, 3.4 s, is half of the operator's wait.
+
+**Question for the final runs.** Do the published figures hold at full size and under overload, on fresh seeds?
