@@ -42,6 +42,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [The time per hop of a rotation](rotation-per-hop.md)
 - [Where the lockout answer's seconds went](lockout-speed.md)
 - [Where the time of a rotation goes](where-the-time-goes.md)
+- [Keeping the mesh awake for the confirmations](awake-mesh.md)
 
 ## Radio, links and battery
 

@@ -47,4 +47,19 @@ Commit 4598a633, seed 1. Times are seconds from the hand-over. Shares are of all
 The nodes are almost never busy, so less work would gain little. Up to the key they wait for the wave, and afterwards for each other's radios.
 The long tail of the confirmations, 3.4 s, is half of the operator's wait.
 
+**`district_100000`**: 236 hops, 1 Mbit/s, 15% loss. Readings take 1.4 s at p50 and 82 s at p99, and commands 0.84 and 6.1 s. The trace ends after 60 s.
+
+| Phase | Limit | 50% | 90% | Last | Computing | Sending | Flash | Waiting, and for what |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Woken | 0.16 | 0.92 | 1.45 | 2.89 | 3% | 4% | Below 1% | Asleep 57%, key 11%, order 8%, hold timer 6%, a sample 4%, a reply 4% |
+| Order stored | 0.55 | 1.19 | 1.82 | 2.89 | 3% | 3% | Below 1% | Asleep 46%, key 12%, order 10%, hold timer 9%, other nodes 6%, a reply 5%, a sample 4% |
+| Key adopted | 0.55 | 1.47 | 2.15 | 2.95 | 3% | 3% | Below 1% | Asleep 39%, key 13%, other nodes 11%, hold timer 9%, order 8%, a reply 6%, a sample 5% |
+| Confirmed at its pump | 0.93 | 3.85 | 14.0 | 1,369 missing | 2% | 2% | Below 1% | Other nodes 75%, asleep 6%, a sample 5%, a reply 3% |
+| Answer at each pump | 1.67 | None in 180 s | | | | | | Other nodes 84%, a sample 6%, a reply 3% |
+
+The last tenth of the confirmations spent 6.6 s without a usable next hop, 5.3 s on unanswered strobes and 3.1 s waiting to be repeated. The largest cells were congested before the order came.
+
+**`district_tenth_year`**, at 9b8f8acc and without a trace, took 16 core-hours and 30.7 GiB. The last adoption came after 6.3 s, and no answer in 360 s. The reading p99 was 301 s, with 35,706 violations.
+Of the failed pump's readings, 24,385 reached no standby by the end.
+
 **Question for the final runs.** Do the published figures hold at full size and under overload, on fresh seeds?
