@@ -70,3 +70,16 @@ The controllers' logs showed at most 7 valves open on each pump and none outside
 The export first read the reason from the stored commands. It called a standby's close a fail-safe, because the pump stamps any opening that has ended
 unseen as abandoned. It called a valve running whose close was on a lost disk. Now the report that follows the open's in the controller's own log gives the
 reason, if no message between them is missing, and only the live daemon can say that a valve is running. Anything else is `unknown`.
+
+## A run undid a close that a rollback had removed
+
+An independent check rolled a pump back to a file system image from before an operator's close. The run opened the valve 0.7 s before the refill revealed the loss.
+The controller's status had said that its reports were delivered, which was true of the lost disk.
+
+| Option | Verdict |
+| --- | --- |
+| Close the run's valves once the loss is known | The valve still opens. |
+| Hold each open until the inventory is reconciled | A pump's restart causes no page by itself, so an idle controller would delay every run. After a controller's restart the open already waits, because the delivery is then judged by the pump's position. |
+| **Compare the status's results with the database** | A result since the last observation whose command the pump lacks is a lost command, unless a new barrier explains it. It has no time, so it is dated at the pump's start: only a run that spans that start skips the valve. |
+
+`ProgramRollbackTest` and `test_close_is_not_undone_after_an_unnoticed_rollback` cover it.

@@ -1,5 +1,6 @@
 #include "pump/valve_session.h"
 
+#include <set>
 #include <tuple>
 
 namespace fieldmesh {
@@ -69,7 +70,7 @@ void ValveSession::handle_contact() {
   other_pump_command_at = std::min(other_pump_command_at, now);
   record_->disk_lost_at = std::min(record_->disk_lost_at, now);
   for (const auto& [report, logged_at] : writes_.take_valve_reports(controller_)) {
-    if (report.outcome == ValveOutcome::kApplied && is_other_pumps_report(report))
+    if (report.outcome == ValveOutcome::kApplied && is_unknown_command(report.command_id))
       other_pump_command_at = std::max(other_pump_command_at, logged_at);
     sender_.handle_report(report);
     if (!is_end_of_opening(report.outcome) || !opening || opening->command_id != report.command_id)
@@ -83,11 +84,41 @@ void ValveSession::handle_contact() {
   is_query_needed_ |= opening && now > opening->closes_at + kEndReportTimeout;
 }
 
-bool ValveSession::is_other_pumps_report(const ValveReport& report) const {
+bool ValveSession::is_unknown_command(MessageId id) const {
   bool is_own = false;
-  try_store_access(
-      [&] { is_own = writes_.find_valve_status(controller_, report.command_id).has_value(); });
+  try_store_access([&] { is_own = writes_.find_valve_status(controller_, id).has_value(); });
   return !is_own;
+}
+
+void ValveSession::record_unknown_commands(const ValveStatus& status) {
+  const auto get_past_time = [now = context_.wall_clock.get_wall_time()](Duration age) {
+    return now - std::chrono::floor<WallTime::duration>(age);
+  };
+  WallTime& command_at = record_->other_pump_command_at;
+  // The barrier is more exact than a report, but covers only this boot of the controller.
+  const bool has_barrier = status.barrier != Instant{};
+  if (has_barrier) command_at = get_past_time(status.time - status.barrier);
+  // A command that a rollback has removed from the disk precedes this boot of the pump.
+  const Duration uptime = context_.clock.get_time().time_since_epoch();
+  has_lost_command_ =
+      has_lost_command_ ||
+      reveals_lost_command(status, has_barrier && command_at >= record_->valve.observed_at);
+  if (has_lost_command_) command_at = std::max(command_at, get_past_time(uptime));
+}
+
+bool ValveSession::reveals_lost_command(const ValveStatus& status, bool has_new_barrier) const {
+  const ValveVersion known = record_->valve.version;
+  std::set<StreamId> streams;
+  std::size_t count = 0;
+  for (const ValveResult& result : status.results) {
+    const bool is_new =
+        status.version.boot != known.boot || result.previous_counter >= known.counter;
+    if (!is_new || !is_unknown_command(result.command_id)) continue;
+    streams.insert(result.command_id.stream);
+    ++count;
+  }
+  // One stream is the other pump's, unless later results have evicted its command.
+  return streams.size() > (has_new_barrier && count < ValveResults::capacity() ? 1U : 0U);
 }
 
 void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counter,
@@ -107,12 +138,7 @@ void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counte
     if (sender_.has_queued_close()) handle_departure();
     return;
   }
-  // The barrier is more exact than a report, but covers only this boot of the controller.
-  if (status.barrier != Instant{}) {
-    record_->other_pump_command_at =
-        context_.wall_clock.get_wall_time() -
-        std::chrono::floor<WallTime::duration>(status.time - status.barrier);
-  }
+  record_unknown_commands(status);
   // The reports of commands that a move has ended may have gone to the other pump.
   for (const ValveResult& result : status.results) {
     if (record_->is_valve_in_doubt && result.outcome == ValveOutcome::kApplied)

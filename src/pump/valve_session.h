@@ -54,8 +54,14 @@ class ValveSession {
   void send_query(ValveQueryLimiter& limiter);
 
  private:
-  /// True unless `report` is of a command in this pump's database.
-  bool is_other_pumps_report(const ValveReport& report) const;
+  /// True unless `id` is a command in this pump's database.
+  bool is_unknown_command(MessageId id) const;
+  /// Updates ControllerRecord::other_pump_command_at. Call it before observe_valve().
+  void record_unknown_commands(const ValveStatus& status);
+  /// True if `status` lists a command since the last observation that an earlier boot of this pump
+  /// may have sent, and that its disk lacks. `has_new_barrier` means that another pump has moved
+  /// the valve since.
+  bool reveals_lost_command(const ValveStatus& status, bool has_new_barrier) const;
   /// Stores `status`, and compares it with the stored commands unless one is under way.
   void observe_valve(const ValveStatus& status, const StateDigest& state);
   /// Returns false if only a later status can complete the comparison.
@@ -81,6 +87,8 @@ class ValveSession {
   bool has_live_session_ = false;
   bool is_query_needed_ = true;
   bool is_close_owed_ = false;
+  /// reveals_lost_command() has been true in this boot.
+  bool has_lost_command_ = false;
   unsigned query_count_ = 0;
   Instant next_query_at_{};
 };

@@ -342,6 +342,64 @@ TEST_F(FailoverTest, ProgramOpensAfterARestartThatFollowsAStandbysCloseBeforeIts
   EXPECT_EQ(run_program_open(start), ValveOutcome::kApplied);
 }
 
+struct ProgramRollbackTest : FailoverTest {
+  /// Returns the start of a run, during which the pump closes the valve and is rolled back.
+  WallTime roll_back_over_close() {
+    send_readings(1);
+    const WallTime start = environment.get_wall_time();
+    run_for(10s);
+    const Disk image = pump.disk;
+    EXPECT_TRUE(pump.transport->send_valve_command(kControllerId, kCloseCommand));
+    run_for(10s);
+    replace_disk(pump, image);
+    // The refill would reveal the close.
+    path.settings.drop_filter = [](const Datagram& datagram) {
+      return datagram.has_type(SegmentType::kUpValve);
+    };
+    return start;
+  }
+};
+
+TEST_F(ProgramRollbackTest, StatusRevealsALostClose) {
+  const WallTime start = roll_back_over_close();
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
+  EXPECT_EQ(controller.valve_open_count, 0U);
+  EXPECT_EQ(run_program_open(environment.get_wall_time()), ValveOutcome::kApplied);
+}
+
+TEST_F(ProgramRollbackTest, StandbysCloseBeforeTheRunDoesNotHideALostClose) {
+  close_at_standby();
+  path.unreachable_ids = {};
+  run_for(1min);
+  const WallTime start = roll_back_over_close();
+  for (int attempt = 0; attempt < 2; ++attempt)
+    EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
+  EXPECT_EQ(controller.valve_open_count, 0U);
+}
+
+TEST_F(ProgramRollbackTest, OpenWaitsForTheRefillOfARestartedController) {
+  const WallTime start = roll_back_over_close();
+  controller.restart_node();
+  run_for(10s);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kNone);
+  path.settings.drop_filter = {};
+  run_for(2min);
+  EXPECT_EQ(pump.disk.pump_store.list_valve_commands(kControllerId, 1).at(0).valve_outcome,
+            ValveOutcome::kPrecedesOtherPump);
+  EXPECT_EQ(controller.valve_open_count, 0U);
+}
+
+TEST_F(FailoverTest, ProgramOpensAfterARestartOfThePumpThatFollowsAStandbysEarlierClose) {
+  close_at_standby();
+  run_for(10s);
+  const WallTime start = environment.get_wall_time();
+  run_for(10s);
+  pump.restart_node();
+  path.unreachable_ids = {};
+  run_for(1min);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kApplied);
+}
+
 TEST_F(FailoverTest, StandbyDeliversItsCloseAfterTheControllerHasReturned) {
   const MessageId id = strand_close();
   EXPECT_EQ(get_position(standby), ValvePosition::kClosing);

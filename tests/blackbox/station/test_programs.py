@@ -1,6 +1,7 @@
 """The limit on open valves and irrigation programs, checked against the controllers' logs."""
 
 import json
+import shutil
 import signal
 import time
 
@@ -160,6 +161,53 @@ def test_restored_backup_does_not_repeat_a_run(logs, station, tmp_path):
     assert [program["name"] for program in station.get_json("programs")["programs"]] == ["night"]
     assert station.get_json("programs/runs")["runs"] == []
     assert len(logs.list_openings(THIEF)) == 1
+
+
+def roll_back_directory(image, directory):
+    """As with a file system image, the anchor has the time that node.json names."""
+    shutil.rmtree(directory)
+    shutil.copytree(image, directory)
+    manifest = json.loads((directory / "node.json").read_text())
+    (anchor_path,) = directory.glob("anchor*")
+    manifest["anchor_time_ns"] = anchor_path.stat().st_ctime_ns
+    (directory / "node.json").write_text(json.dumps(manifest))
+
+
+def test_close_is_not_undone_after_an_unnoticed_rollback(logs, station, run_on_node, tmp_path):
+    mesh = station.mesh
+    # North then sends nothing that could reveal the rollback.
+    for node_id in (RELAY, LEAF):
+        mesh.stop_node(node_id)
+    station.start_server()
+    station.post_json("programs", **make_definition(("North", 20), ("South", 3600)))
+    wait_until(lambda: station.get_json("programs/runs")["runs"])
+    station.stop_server()
+    mesh.stop_node(PUMP)
+    shutil.copytree(station.directory, tmp_path / "image", ignore=shutil.ignore_patterns("*.sock"))
+    mesh.start_nodes(PUMP)
+    run_on_node(PUMP, "confirm-restore")
+    run_on_node(PUMP, "valve", "close", THIEF, "--wait")
+    station.deliver_readings(b"after the close", source=THIEF)
+
+    mesh.stop_node(PUMP)
+    pause_process(mesh.nodes[THIEF])
+    roll_back_directory(tmp_path / "image", station.directory)
+    mesh.start_nodes(PUMP)
+    pump = mesh.connect_client(PUMP)
+    assert not pump.call_method("status")["restored"]
+    run_on_node(PUMP, "confirm-restore")
+    station.start_server()
+
+    def list_states():
+        commands = pump.call_method("valve_status", controller=THIEF)["commands"]
+        return [command["state"] for command in commands]
+
+    # The first open expires after 10 s, and the second only after a minute.
+    wait_until(lambda: len(list_states()) == 2)
+    mesh.nodes[THIEF].send_signal(signal.SIGCONT)
+    assert dict(list_results(wait_for_finished_run(station)))[THIEF] != "watered"
+    wait_until(lambda: "queued" not in list_states())
+    assert not logs.list_openings(THIEF)
 
 
 def test_command_line_sets_pauses_and_deletes(logs, station, run_fieldmesh):
