@@ -25,7 +25,7 @@ Three rotations do not separate differences below about 0.3 s, or 1 s with loss.
 (These were 10 s apart, so an answer that took longer was delayed by the next rotation.)
 
 **Kept:** all of them, with 24 reply timeouts (6.3 s), and holds of 70% that start at the latest key. That start had no measurable gain of its own.
-The cost is about 20 mC more for each node and rotation, which is 3 minutes of the median current, and only a signed order can cause it. A farm with little loss would do as well with 10.
+A rotation of `full_40000` now costs each node 42 mC instead of 20. The difference is 3.5 minutes of the median current, and only a signed order can cause it. A farm with little loss would do as well with 10.
 
 A node that starts a wave may have missed the rotation, so it stays awake but assumes nothing of its neighbours. Neither does one in a dense layout: with the assumption, one controller of `CrowdHeavyTest`'s seed 318910 delivered nothing for two minutes. That was not traced.
 

@@ -63,3 +63,48 @@ The last tenth of the confirmations spent 6.6 s without a usable next hop, 5.3 s
 Of the failed pump's readings, 24,385 reached no standby by the end.
 
 **Question for the final runs.** Do the published figures hold at full size and under overload, on fresh seeds?
+
+## Second table
+
+Commit 811833e8, with [the awake mesh](awake-mesh.md) and the summaries' trees.
+
+**`full_40000`**, seed 1 again. Readings take 0.26 s at p50 and 0.66 s at p99, and commands 0.29 and 0.84 s. The rotation costs each node 42 mC instead of 20.
+
+| Phase | Limit | 50% | 90% | Last | Computing | Sending | Flash | Waiting, and for what |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Woken | 0.07 | 0.47 | 0.65 | 0.84 | 5% | 2% | 0.4% | Asleep 67%, hold timer 12%, key 7%, order 4% |
+| Order stored | 0.20 | 0.55 | 0.73 | 1.01 | 6% | 2% | 0.4% | Asleep 60%, hold timer 16%, key 8%, order 4%, other nodes 2% |
+| Key adopted | 0.20 | 0.62 | 0.80 | 1.02 | 6% | 2% | 0.4% | Asleep 55%, hold timer 19%, key 8%, order 4%, other nodes 3% |
+| Confirmed at its pump | 0.33 | 1.30 | 1.63 | 1.96 | 5% | 2% | 0.2% | Other nodes 33%, asleep 27%, hold timer 17%, key 4%, a reply 4%, a sample 3%, channel access 2% |
+| Answer at each pump | 0.57 | 2.67 | 2.83 | 2.95 | 4% | 1% | 0.1% | Other nodes 60%, asleep 16%, hold timer 10%, a reply 3%, a sample 2%, channel access 2% |
+
+| Critical path of the last, in ms | Starts at | Links | Computing | Sending | Flash | Channel access | A sample | A reply | Timers | Why it was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Woken | 0 | 235 | 89 | 613 | | 140 | | | | The longest path |
+| Order stored | 0 | 202 | 266 | 234 | 9 | 294 | | | 208 | A long path, and then a repair |
+| Key adopted | 772 | 25 | 92 | 24 | 40 | 44 | | | 43 | Its pump was among the last to get the order |
+| Confirmed | 782 | 30 | 98 | 43 | | 102 | 31 | 334 | 568 | A late key, the relays' holds, and unanswered strobes |
+| Answer | 1,954 | 180 | 327 | 247 | | 154 | 20 | 242 | | The last summary crosses the field, at 5.5 ms a hop |
+
+The first three phases differ from the first table only by chance: no change makes them faster.
+
+| Seeds 1401 to 1405: median, worst | Last adoption | Goal | Lockout answer | Goal |
+| --- | --- | --- | --- | --- |
+| `full_40000` | **1.03, 1.55 s** | 1 | 2.98, **6.54 s** | 5 |
+| `rotation_lossy` | 1.18, 1.38 s | 1.5 | 5.05, 5.25 s | 8 |
+| `rotation_active_thief` | 0.99, 1.17 s | 1.5 | 3.13, 3.16 s | 8 |
+
+Both worst figures of `full_40000` are of seed 1401, which was not traced. The other four seeds answered within 2.92 to 2.98 s.
+
+## What stands in the way
+
+The adoption is 5 times its limit, and the answer 5 times. Against the limits of a sampling receiver, about 0.5 and 0.9 s, they are 2 and 3.4 times.
+
+| Obstacle | Measurement | What would remove it |
+| --- | --- | --- |
+| The wave | 0.84 s for 235 links. Of each link's 3.6 ms, 2.6 ms are a strobe that waits for a sample and a scan. | More frequent samples, which cost the steady current that already misses its goal |
+| The key trails the wave | 0.15 s at the median: the strobes' end, a signature check, and 32 links of 7.5 ms from the nearest sealed pump, partly in parallel | A seal for every pump, or a cheaper check. So 99% adopt after 0.93 to 0.97 s, which leaves no room for a single repair. |
+| One node in tens of thousands sleeps through the wave or misses every offer | It adopts 0.2 to 0.9 s after its neighbours, and sets the last adoption in about a quarter of the rotations | [Earlier repairs](awake-mesh.md#what-failed) cost more than they gained. Why such a node misses the tones is not known. |
+| The relays' holds | 0.37 s of a typical confirmation's 0.67 s | Shorter holds lost batches, and merge less |
+| A lost batch | At 20% loss, the last confirmation waited 2.3 s for its repetition | An acknowledgement, or an earlier ping |
+| The summaries' hops | 5.5 ms against 2.5: a strobe, a backoff and the retries on lossy links | A backhaul between pumps |
