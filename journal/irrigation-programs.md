@@ -83,3 +83,6 @@ The controller's status had said that its reports were delivered, which was true
 | **Compare the status's results with the database** | A result since the last observation whose command the pump lacks is a lost command, unless a new barrier explains it. It has no time, so it is dated at the pump's start: only a run that spans that start skips the valve. |
 
 `ProgramRollbackTest` and `test_close_is_not_undone_after_an_unnoticed_rollback` cover it.
+
+The same rollback left `missed` for a valve that the lost disk had watered, because that result was final before the loss was known. Such results of the 7 days before a loss now become `unknown`,
+although some were true (`test_watered_valve_is_not_missed_after_an_unnoticed_rollback`).

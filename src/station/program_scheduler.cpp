@@ -25,6 +25,25 @@ void finish_run(ProgramStore& store, ProgramRun& run, WateringResult result) {
   store.update_run(run, /*is_finished=*/true);
 }
 
+/// The disk that was lost at `lost_at` may have opened the valves that this one records as missed.
+void mark_missed_valves_unknown(ProgramStore& store, WallTime lost_at) {
+  const WallTime earliest = lost_at - kRunLookback;
+  for (std::size_t count = 8;; count *= 8) {
+    std::vector<StoredRun> runs = store.load_runs(std::nullopt, count);
+    if (runs.size() == count && runs.back().run.occurrence.time >= earliest) continue;
+    for (auto& [run, is_finished] : runs) {
+      if (run.occurrence.time < earliest || run.occurrence.time > lost_at) continue;
+      for (RunBatch& batch : run.batches) {
+        for (RunValve& valve : batch.valves) {
+          if (valve.result == WateringResult::kMissed) valve.result = WateringResult::kUnknown;
+        }
+      }
+      store.update_run(run, is_finished);
+    }
+    return;
+  }
+}
+
 /// A clock that was ahead has recorded starts as missed that are still to come.
 void delete_premature_runs(ProgramStore& store, const std::string& name, WallTime now) {
   const auto is_missed = [](const RunBatch& batch) {
@@ -121,7 +140,7 @@ ProgramAlarms ProgramScheduler::advance_programs() {
 
 // A history that is lost may have held an open that has run, or an operator's close.
 void ProgramScheduler::abandon_lost_runs(ProgramStore& store,
-                                         const std::vector<StoredProgram>& programs) const {
+                                         const std::vector<StoredProgram>& programs) {
   const WallTime now = get_system_time();
   const std::optional<DiskLoss> loss = load_disk_loss(directory_.open_database());
   // A clock that was ahead at the loss must not stop the programs until it is reached.
@@ -130,6 +149,10 @@ void ProgramScheduler::abandon_lost_runs(ProgramStore& store,
   for (ProgramRun& run : store.load_unfinished_runs()) {
     if (is_restored || run.occurrence.time <= lost_at)
       finish_run(store, run, WateringResult::kUnknown);
+  }
+  if (lost_at != WallTime::min() && lost_at != handled_loss_at_) {
+    mark_missed_valves_unknown(store, lost_at);
+    handled_loss_at_ = lost_at;
   }
   for (const StoredProgram& stored : programs) {
     if (now < kMinProgramTime) break;

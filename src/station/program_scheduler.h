@@ -16,7 +16,7 @@ class ProgramScheduler {
   ProgramAlarms advance_programs();
 
  private:
-  void abandon_lost_runs(ProgramStore& store, const std::vector<StoredProgram>& programs) const;
+  void abandon_lost_runs(ProgramStore& store, const std::vector<StoredProgram>& programs);
   void start_due_runs(ProgramStore& store, const StoredProgram& stored,
                       const SiteIndex& sites) const;
 
@@ -25,6 +25,8 @@ class ProgramScheduler {
   /// Shows the command line that programs are being run.
   std::optional<FileDescriptor> lock_;
   ProgramAlarms alarms_;
+  /// DiskLoss::started_at of the last loss whose runs this process has corrected.
+  std::optional<WallTime> handled_loss_at_;
 };
 
 /// True if a ProgramScheduler has `directory`.

@@ -210,6 +210,35 @@ def test_close_is_not_undone_after_an_unnoticed_rollback(logs, station, run_on_n
     assert not logs.list_openings(THIEF)
 
 
+def test_watered_valve_is_not_missed_after_an_unnoticed_rollback(
+    logs, station, run_fieldmesh, run_on_node, tmp_path
+):
+    mesh = station.mesh
+    start = make_definition(delay_s=10)["start"]
+    options = "--start", start, "--time-zone=UTC", "--step=South:30s"
+    location = "-d", station.directory, "--sites", station.site_list_path
+    run_fieldmesh("program", "set", "night", *options, *location)
+    mesh.stop_node(PUMP)
+    shutil.copytree(station.directory, tmp_path / "image", ignore=shutil.ignore_patterns("*.sock"))
+    mesh.start_nodes(PUMP)
+    station.start_server()
+    wait_for_finished_run(station)
+    assert logs.list_openings(THIEF)
+    station.deliver_readings(b"after the run", source=THIEF)
+
+    station.stop_server()
+    mesh.stop_node(PUMP)
+    pause_process(mesh.nodes[THIEF])
+    roll_back_directory(tmp_path / "image", station.directory)
+    mesh.start_nodes(PUMP)
+    run_on_node(PUMP, "confirm-restore")
+    station.start_server()
+    assert list_results(wait_for_finished_run(station)) == [(THIEF, "missed")]
+    mesh.nodes[THIEF].send_signal(signal.SIGCONT)
+    wait_until(lambda: "disk_lost" in station.get_alarms())
+    wait_until(lambda: list_results(wait_for_finished_run(station)) == [(THIEF, "unknown")])
+
+
 def test_command_line_sets_pauses_and_deletes(logs, station, run_fieldmesh):
     def run_program(*arguments, **options):
         location = ("-d", station.directory, "--sites", station.site_list_path)
