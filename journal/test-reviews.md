@@ -330,3 +330,4 @@ The reviewer had written none of the product or of these tests.
 | 5d9b01d7: a pump with a wrong clock gets `confirm_restore` | Accepted. It is set-up for tests of retention and clocks, and no assertion has changed. |
 | The limit "in the 7 days after its id was issued, an empty pump serves a thief" | Accepted for a farm's first pumps: their files and frames equal those of an installation, and `status` says that the revocations are unconfirmed. **Rejected for a successor,** whose identity shows that the farm is not new. On 433fb410 one stored a thief's reading and opened its valve. |
 | ee50c494: the store's model lets a failed completion be durable beside later writes | Accepted. A trace of the failing case shows exactly that, and only the requested state of that one message is allowed. **Corrected:** it also applied the completion to an earlier candidate that lacked the message, which wrote past the end of a vector on one of 1,000 cases. |
+| e1eede75: the compaction of a full log tries up to four seeds | Accepted. Seed 1 still runs, every run asserts the common key, and one of them must still reject an order. Only the precondition may move to a later seed. |
