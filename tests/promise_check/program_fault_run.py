@@ -58,7 +58,8 @@ class ProgramFaultRun(MixedFaultRun):
         async def inject_rare_fault() -> None:
             if rare_fault is None:
                 return await self.change_assignments()
-            await asyncio.sleep(generator.uniform(0, duration_s / 2))
+            # A pause before the start would leave no run to check.
+            await asyncio.sleep(START_DELAY_S + generator.uniform(2, duration_s / 2))
             async with self.locks[pump]:
                 await rare_fault(pump)
 
