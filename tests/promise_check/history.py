@@ -163,7 +163,10 @@ class History:
         return conditions
 
     def may_be_unordered(self, send: Event, delivery_s: float) -> bool:
-        """The sender lost a disk and ended the reading's boot. One restart alone is no cause."""
+        """The sender lost a disk and ended the reading's boot. One restart alone is no cause.
+
+        With a move it is one: the old disk offers the reading to a pump that has only later ones.
+        """
         sender_restarts, pump_restarts = (
             [f for f in self.node_faults[node] if f["action"] == "restart" and f["t"] <= delivery_s]
             for node in (send["node"], send["destination"])
@@ -173,7 +176,11 @@ class History:
             send["kind"] == "reading"
             and any(restart["t"] >= send["t"] for restart in sender_restarts)
             and disks != {"keep"}
-            and ("corrupt" in disks or len(sender_restarts + pump_restarts) > 1)
+            and (
+                "corrupt" in disks
+                or len(sender_restarts + pump_restarts) > 1
+                or len(self.list_destinations(send, delivery_s)) > 1
+            )
         )
 
     def may_be_backfilled(self, send: Event, delivery_s: float) -> bool:

@@ -100,6 +100,8 @@ def create_late_thief_read(disk_loss_s):
         ([DELIVER], [UNORDERED], {"once_in_order"}),
         ([DELIVER], [UNORDERED, DISK_LOSS], {"once_in_order"}),
         ([DELIVER], [UNORDERED, DISK_LOSS, DISK_LOSS | dict(t=1.5, disk="keep")], set()),
+        ([], [MOVE, UNORDERED | dict(t=20, node=4)], {"once_in_order"}),
+        ([], [MOVE, DISK_LOSS | {"t": 15}, UNORDERED | dict(t=20, node=4)], set()),
         ([ACK], [ACK | {"event": "fail"}], {"no_loss"}),
         ([ACK], [], {"traffic_flows"}),
         ([], [dict(t=5, event="inbox", node=1, is_pump=True, messages=[])], {"durability"}),
