@@ -144,10 +144,12 @@ class RunChecker:
         """P4. A pause ends the run like a close of every valve."""
         for opening in self.list_run_openings():
             for close in self.list_closes(opening.sample["node"], opening.end_s):
-                is_own = close["node"] == self.pump and "reply_s" in close
+                # docs/limits.md: nothing can reveal an undelivered close that a rollback removes.
+                is_stored = close["node"] == self.pump and "reply_s" in close
+                is_stored &= not self.history.has_lost_disk(self.pump, close["t"], opening.start_s)
                 if close["t"] > self.start_s and (
                     opening.end_s > close.get("applied_s", math.inf)
-                    or (is_own and opening.earliest_s > close["reply_s"] + MAX_TRANSIT_S)
+                    or (is_stored and opening.earliest_s > close["reply_s"] + MAX_TRANSIT_S)
                 ):
                     yield Violation("P4", f"open after the close {close}", opening.sample)
             if any(opening.earliest_s > pause["reply_s"] + MAX_TRANSIT_S for pause in self.pauses):
