@@ -590,3 +590,52 @@ messages, 284 kills), and all passed.
 
 Real processes still do not cover blocks, the station's HTTP and MQTT interfaces under these faults, orders of several
 chunks on a failing disk, or valves across a real power loss. A full disk is a file size limit, not ENOSPC.
+
+## Round 13: 0.4.0
+
+The checker had written none of the product. It added `--faults programs` and `--faults updates`, and a final comparison of the farm's status in every run.
+Short histories in `test_promise_check.py` fail each check of programs and updates. A program's opens have no request that a client sees, so their valves have their own samples and checks.
+
+### Findings
+
+| Finding | How | Result |
+| --- | --- | --- |
+| While `lockout` was polled on a farm of up to three pumps, the others' status froze, and was dated "0 s ago". It omitted open valves. | `farm_status`, in 9 runs on 7bdac88d; then by hand, without a fault | Fixed in 433fb410 |
+| A successor pump served a thief in its first week, although its farm was not new. | By hand, in the review of a limit | Fixed in 086f3ae2 |
+| After a rollback that the pump could not notice, a program opened valves whose close was `applied`. | `P4`, seed 3414 | Fixed in 8958467b |
+| After such a rollback, a run kept `missed` for valves that it had watered. | `program_result`, seed 3416 | Fixed in 3057f728 |
+
+The last two needed `--loop-disks`, and an uncommitted variant of `programs` whose rare fault is always the rollback past the operator's closes.
+
+### Runs
+
+Each seed ran once, 6 to 11 at a time on 4 cores of a host with a load of 55 to 135. The strips had 18 or 34 nodes, and the older modes 60 or 120 s of faults.
+
+| Commit | Runs | Result |
+| --- | --- | --- |
+| ee3de493 | 29, of all ten modes | 28 passed. Seed 3021 is an error of the checker. |
+| 7bdac88d | 19 | 5 passed, and 9 show the frozen status. The others show errors of the checker. |
+| 433fb410 | 16 | Passed |
+| e3ba3dee | 6 with loop devices, and 5 of the variant | 8 passed, and 2 show the last findings. Seed 3401 is an error of the checker. |
+| 3dd5f031 | 18, of all modes | 16 passed. Seed 3512 is an error of the checker, and 3508 is below. |
+| 460ad7dc | 19, of all modes | Passed |
+
+| Seed | Reported | Cause | Change |
+| --- | --- | --- | --- |
+| 3021 | An altered duty order was refused with another code. | The altered id was above the delegation's last. | It stays within the delegation. |
+| 3101, 3105 | An exception | The recorder overwrote the cluster's site list through a link. | It replaces the file in one step. |
+| 3102, 3512 | A run did not end. | It had more batches than the recorder expected; it was paused before its start. | The recorder reads the run's end, and pauses later. |
+| 3104, 3106, 3108 | A reading was read late or never, or a request had no reply. | Each preceded a pump's kill, which was recorded only once `cluster stop` had returned. That delay is inferred. | A kill counts from its signal. |
+| 3401 | An unordered reading | An old controller disk offered it to a pump that, after a move, had only later ones. The manual specifies that. | A move is a second cause beside the lost disk. |
+| 3508 | 110 readings were read 2.0 to 2.3 s after their acknowledgement. | All were stored. The limit of 2 s is for the recorder's own delay, and this was during an overload on a busy host. | None |
+| 3711 | A program opened a valve after a close. | The close was never delivered, and a rollback removed it. That is a [limit](../docs/limits.md). The open was queued before the pump knew of the loss, and ran 2 s after the run had ended. | Such a close is exempt. |
+| 3721 | A standby showed `open` at the end. | The controller had lost its disk, so it never told the standby of its return. The position was dated 90 s earlier, and the manual allows 130 s. By hand, it then became `unknown`. | None |
+
+### Other checks
+
+- **Duty keys.** An uncommitted random walk ran delegations, cancellations, duty and root orders, moves, cuts and empty disks on 15 processes. After each heal, every confirmed id had to be revoked
+  everywhere, with "Yes" at each pump, and after a take-over the key had to be final. All 9 walks passed on 9a3f6d72. On the programs before it, 2 of 4 lost an order.
+- **Fuzzing.** The serial line, station commands, update and duty key files, and the pump's stored records had no target, and `node` had no update flash. Those and the targets since 4c7dd4c, with `wire`, each ran for 150 s
+  without a finding. `node`, `duty` and `assignment` reached only 1,400 to 8,500 inputs. The station's own JSON files and the MQTT topic still have no target.
+- **ThreadSanitizer** reported nothing on d0bb1447, in 102 black-box tests of the daemon and the station, and in a rotation of 5,000 simulated nodes on 3 threads. Four of those tests
+  failed for the build: three lacked the library that offsets the clock, and one limits the resident memory.
