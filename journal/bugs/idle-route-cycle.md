@@ -53,3 +53,5 @@ only a missed beacon causes a query. The price: a cycle of more than 15 hops can
 A trace showed that a node had passed the warning on, and 10 ms later selected the next hop that closed the cycle. That hop was warned 24 s later, by chance.
 For 30 s after it passes a warning on, a node now also queries each next hop that it selects. A booted node needs no such rule, because each of its new sessions reports the restart.
 The fault is rare: none of the seeds 21 to 260 had shown it. In the random seeds 1 to 12, 7 runs are unchanged, and the others send 9% fewer to 4% more frames. `RestartWarningTest` fails without the fix.
+
+**Open again.** Three of 20,000 random scenarios from seed 7,000,000 have such a cycle for over 30 s: 7003033, 7018947 and 7019789. They were not traced. The expected failure is `test_loop_under_interference_ends_within_30_s`.

@@ -187,6 +187,13 @@ def test_loop_beside_a_yard_ends_within_30_s(bin_directory: Path, tmp_path: Path
         assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
 
 
+@mark_known_issue("a cycle of next hops can outlast 30 s under interference")
+def test_loop_under_interference_ends_within_30_s(bin_directory: Path) -> None:
+    for seed in (7003033, 7018947, 7019789):
+        report = run_simulation(bin_directory, "--random", seed)
+        check_violations(report, "routing_loop", "traffic_flows")
+
+
 @mark_known_issue("short bursts look like congestion, so no sender tries the second channel")
 def test_readings_pass_short_bursts_of_interference(bin_directory: Path, tmp_path: Path) -> None:
     report = run_simulation(bin_directory, write_scenario(tmp_path, SHORT_BURSTS_SCENARIO))
