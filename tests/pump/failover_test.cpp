@@ -389,6 +389,21 @@ TEST_F(ProgramRollbackTest, OpenWaitsForTheRefillOfARestartedController) {
   EXPECT_EQ(controller.valve_open_count, 0U);
 }
 
+TEST_F(FailoverTest, ValveQueriesOfTheOwnerDoNotPostponeItsPage) {
+  send_readings(1);
+  const WallTime start = environment.get_wall_time();
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kDownControl) || datagram.is_receipt;
+  };
+  controller.restart_node();
+  run_for(10s);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kNone);
+  path.settings.drop_filter = {};
+  run_for(5min);
+  EXPECT_EQ(controller.valve_open_count, 1U);
+  EXPECT_EQ(get_standby_id(), kNoNode);
+}
+
 TEST_F(FailoverTest, ProgramOpensAfterARestartOfThePumpThatFollowsAStandbysEarlierClose) {
   close_at_standby();
   run_for(10s);
