@@ -619,6 +619,8 @@ Each seed ran once, 6 to 11 at a time on 4 cores of a host with a load of 55 to 
 | e3ba3dee | 6 with loop devices, and 5 of the variant | 8 passed, and 2 show the last findings. Seed 3401 is an error of the checker. |
 | 3dd5f031 | 18, of all modes | 16 passed. Seed 3512 is an error of the checker, and 3508 is below. |
 | 460ad7dc | 19, of all modes | Passed |
+| 8958467b | 12, of all modes, and 8 of the variant | 18 passed. Seeds 3711 and 3721 are below. |
+| 3057f728 | One each of `mixed`, `programs` and `updates`, and 3 of the variant | 5 passed. Seed 3803 is below. |
 
 | Seed | Reported | Cause | Change |
 | --- | --- | --- | --- |
@@ -630,6 +632,7 @@ Each seed ran once, 6 to 11 at a time on 4 cores of a host with a load of 55 to 
 | 3508 | 110 readings were read 2.0 to 2.3 s after their acknowledgement. | All were stored. The limit of 2 s is for the recorder's own delay, and this was during an overload on a busy host. | None |
 | 3711 | A program opened a valve after a close. | The close was never delivered, and a rollback removed it. That is a [limit](../docs/limits.md). The open was queued before the pump knew of the loss, and ran 2 s after the run had ended. | Such a close is exempt. |
 | 3721 | A standby showed `open` at the end. | The controller had lost its disk, so it never told the standby of its return. The position was dated 90 s earlier, and the manual allows 130 s. By hand, it then became `unknown`. | None |
+| 3803 | A final result changed from `missed` to `unknown`. | That is the last finding's fix. The run shows `missed` until the refill reveals the rollback. | That change is allowed after a lost disk. |
 
 ### Other checks
 

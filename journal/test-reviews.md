@@ -332,4 +332,4 @@ The reviewer had written none of the product or of these tests.
 | ee50c494: the store's model lets a failed completion be durable beside later writes | Accepted. A trace of the failing case shows exactly that, and only the requested state of that one message is allowed. **Corrected:** it also applied the completion to an earlier candidate that lacked the message, which wrote past the end of a vector on one of 1,000 cases. |
 | e1eede75: the compaction of a full log tries up to four seeds | Accepted. Seed 1 still runs, every run asserts the common key, and one of them must still reject an order. Only the precondition may move to a later seed. |
 | 086f3ae2: the same limit, in the 7 days after the farm's first pump was provisioned | Accepted. By hand, a successor on a farm of 30 days waited, and stored nothing from its only neighbour. |
-| The promise check: a kill counts from its signal; an old disk and a move explain an unordered reading; a rollback may remove an undelivered close | The reviewer's own changes. [Round 13](promise-check.md#round-13-040) has the history behind each. |
+| The promise check: a kill counts from its signal; an old disk and a move explain an unordered reading; a rollback may remove an undelivered close, and withdraw `missed` | The reviewer's own changes. [Round 13](promise-check.md#round-13-040) has the history behind each. |

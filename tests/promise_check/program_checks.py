@@ -160,13 +160,14 @@ class RunChecker:
                 yield Violation("P4", "opened after the pump has lost its disk", opening.sample)
 
     def check_final_results(self) -> Iterator[Violation]:
-        """On one disk, a final result stays."""
+        """On one disk, a final result stays, but a loss that shows later withdraws `missed`."""
         for previous, report in pairwise(self.reports):
             if self.history.has_lost_disk(self.pump, previous["request_s"], report["t"]):
                 continue
             for before, after in zip(previous["batches"], report["batches"]):
                 for old, new in zip(before["results"], after["results"]):
-                    if old[1] not in PENDING_RESULTS and old != new:
+                    is_withdrawn = self.has_lost_disk and (old[1], new[1]) == ("missed", "unknown")
+                    if old[1] not in PENDING_RESULTS and old != new and not is_withdrawn:
                         yield Violation("program_result", f"{old} became {new}", report)
 
     def is_true_result(self, batch: Event, controller: int, result: str) -> bool:
