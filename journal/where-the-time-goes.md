@@ -96,6 +96,9 @@ The first three phases differ from the first table only by chance: no change mak
 
 Both worst figures of `full_40000` are of seed 1401, which was not traced. The other four seeds answered within 2.92 to 2.98 s.
 
+**`district_tenth_year`**, seed 1401 and without a trace, took 35 minutes of 32 cores and 22.1 GiB. The last adoption came after 5.8 s, and still no answer in 360 s.
+Readings took 1.4 s at p50 and 247 s at p99, and 13,657 of 799,072 were undelivered at the end. It had 3,471 violations. `district_100000` was not traced again.
+
 ## What stands in the way
 
 The adoption is 5 times its limit, and the answer 5 times. Against the limits of a sampling receiver, about 0.5 and 0.9 s, they are 2 and 3.4 times.
