@@ -3,6 +3,16 @@
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
+namespace {
+
+/// Calls `visit` with each id that the order revokes, if it is a duty order. Evidence revokes none.
+template <typename Visitor>
+void visit_duty_ids(const OrderHeader& header, ByteView words, Visitor visit) {
+  if (header.kind != OrderKind::kDuty || header.is_evidence) return;
+  for (Reader reader(words); reader.get_remaining_size() != 0;) visit(reader.read_node_id());
+}
+
+}  // namespace
 
 template <typename Visitor>
 void DutyLog::visit_orders(OrderKind kind, Visitor visit) const {
@@ -111,7 +121,8 @@ void DutyLog::load_orders(Crypto& crypto) {
     for (const NodeId id : key.get_ids()) insert_id(id);
   }
   visit_orders(OrderKind::kDuty, [this](const StoredOrder& order, std::size_t) {
-    exclude_ids(order);
+    visit_duty_ids(order.get_header(), order.read_duty_words(),
+                   [this](NodeId id) { insert_id(id); });
     loaded_serial_ = std::max(loaded_serial_, order.get_header().duty_serial);
   });
 }
@@ -125,15 +136,47 @@ void DutyLog::apply_order(Crypto& crypto, const StoredOrder& order, Observer& ob
   const DutyState key = preview_key(header, words);
   if (key.get_serial() >= state_.get_serial()) state_ = key;
   void_serial_ = std::max(void_serial_, parse_void_serial(header, words));
-  for (const NodeId id : key.get_ids()) {
+  const auto add_id = [&](NodeId id) {
     if (insert_id(id)) observer.on_revocation(id);
-  }
+  };
+  for (const NodeId id : key.get_ids()) add_id(id);
+  visit_duty_ids(header, words, add_id);  // The key may have become void since the verification.
 }
 
-void DutyLog::exclude_ids(const StoredOrder& order) {
-  if (order.get_header().kind != OrderKind::kDuty || order.get_header().is_evidence) return;
-  const DutyWords ids = order.read_duty_words();
-  for (Reader reader(ids); reader.get_remaining_size() != 0;) insert_id(reader.read_node_id());
+bool DutyLog::has_unstored_id(const OrderHeader& header, ByteView words) const {
+  bool has_id = false;
+  visit_duty_ids(header, words, [&](NodeId id) {
+    has_id |= std::ranges::count(unstored_ids_, UnstoredId{id, header.duty_serial}) != 0;
+  });
+  return has_id;
+}
+
+bool DutyLog::is_awaiting_order() const {
+  return std::ranges::any_of(
+      unstored_ids_, [this](const UnstoredId& unstored) { return unstored.serial > void_serial_; });
+}
+
+bool DutyLog::add_unstored_ids(const OrderHeader& header, ByteView words) {
+  bool has_new_id = false;
+  visit_duty_ids(header, words, [&](NodeId id) {
+    const UnstoredId unstored{id, header.duty_serial};
+    if (is_resolved(unstored) || std::ranges::count(unstored_ids_, unstored) != 0) return;
+    unstored_ids_.push_back_evicting(unstored);
+    has_new_id = true;
+  });
+  return has_new_id;
+}
+
+void DutyLog::update_unstored_ids() {
+  for (UnstoredId* unstored = unstored_ids_.begin(); unstored != unstored_ids_.end();)
+    unstored = is_resolved(*unstored) ? unstored_ids_.erase(unstored) : unstored + 1;
+}
+
+bool DutyLog::is_resolved(const UnstoredId& unstored) const {
+  if (store_.contains_id(unstored.id)) return true;
+  if (unstored.serial <= void_serial_) return contains_id(unstored.id);
+  const DutyState key = read_key(unstored.serial);
+  return key.is_closed() || std::ranges::binary_search(key.get_ids(), unstored.id);
 }
 
 bool DutyLog::insert_id(NodeId id) {

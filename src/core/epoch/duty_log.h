@@ -28,6 +28,15 @@ class DutyLog {
     return !ids_.empty() && std::ranges::binary_search(ids_, id);
   }
 
+  /// True for an id of a verified duty order that could not be stored.
+  bool is_unstored_id(NodeId id) const {
+    return std::ranges::count(unstored_ids_, id, &UnstoredId::id) != 0;
+  }
+  /// True for a duty order that lists such an id, and has the serial of the refused order.
+  bool has_unstored_id(const OrderHeader& header, ByteView words) const;
+  /// True if the state lacks such an id. The ids of a void key are not part of any state.
+  bool is_awaiting_order() const;
+
   /// True if a stored duty order proves that its delegation is corrupt.
   bool has_lost_delegation() const { return loaded_serial_ > state_.get_serial(); }
 
@@ -55,12 +64,21 @@ class DutyLog {
   void load_orders(Crypto& crypto);
   /// Adds a verified order that the store has not indexed yet. `observer` gets its new ids.
   void apply_order(Crypto& crypto, const StoredOrder& order, Observer& observer);
-  /// Adds only the ids of a verified order that could not be stored.
-  void exclude_ids(const StoredOrder& order);
+  /// Records the ids of a verified order that could not be stored. Returns true if one is new.
+  bool add_unstored_ids(const OrderHeader& header, ByteView words);
+  /// Forgets those that a stored order now revokes, and those of a closed key.
+  void update_unstored_ids();
   /// Forgets the ids that the root has revoked too, and the orders that then have no effect.
   void drop_obsolete_orders();
 
  private:
+  struct UnstoredId {
+    NodeId id{};
+    std::uint16_t serial = 0;
+
+    bool operator==(const UnstoredId&) const = default;
+  };
+
   template <typename Visitor>
   void visit_orders(OrderKind kind, Visitor visit) const;
   void add_stored_orders(OrderKind kind, std::uint16_t serial, DutyState& key) const;
@@ -69,6 +87,7 @@ class DutyLog {
                                      ByteView words) const;
   /// Returns true if `id` is new.
   bool insert_id(NodeId id);
+  bool is_resolved(const UnstoredId& unstored) const;
 
   OrderStore& store_;
   DutyState state_;
@@ -76,7 +95,9 @@ class DutyLog {
   DutySummary retired_summary_;
   std::uint16_t void_serial_ = 0;
   std::uint16_t loaded_serial_ = 0;  // The highest of the duty orders that were loaded.
-  StaticVector<NodeId, kMaxHeldDutyIdCount> ids_;
+  StaticVector<NodeId, kMaxHeldDutyIdCount> ids_;  // Each is in a stored order.
+  /// The newest ones. While it is full, the node's lack of a key excludes the others.
+  StaticVector<UnstoredId, kMaxDutyIdCount> unstored_ids_;
 };
 
 }  // namespace fieldmesh

@@ -34,7 +34,7 @@ void OrderRetry::retry_orders(RevocationLog& revocations, Instant now) {
   retry_at_ = now + kOrderRetryInterval;
   while (refused_size_ > 0) {
     const std::size_t size = parse_order_header(orders_)->get_layout().get_total_size();
-    if (is_refusal(revocations.add_order(ByteView(orders_).first(size)))) return;
+    if (is_refusal(revocations.add_refused_order(ByteView(orders_).first(size)))) return;
     std::shift_left(orders_.begin(), orders_.end(), static_cast<std::ptrdiff_t>(size));
     orders_.resize(orders_.size() - size);
     refused_size_ -= size;

@@ -98,20 +98,21 @@ bool RevocationLog::may_have_lost_id(NodeId id) const {
 
 void RevocationLog::update_lost_orders() {
   tracker_.update_sums();
+  duty_log_.update_unstored_ids();
   tracker_.visit_identified_ids([this](NodeId id) { filter_.insert_id(id); });
   if (has_lost_ids_) has_lost_ids_ = !is_filter_of_known_ids(filter_, store_, tracker_);
   if ((awaited_state_ && awaited_state_->digest == state_.digest) ||
       (is_searching() && state_search_->includes_state(make_query(state_.rotation_count))))
     awaited_state_.reset();
   const bool is_below = tracker_.has_awaited_sums() || awaited_state_ ||
-                        duty_log_.has_lost_delegation() ||
+                        duty_log_.has_lost_delegation() || duty_log_.is_awaiting_order() ||
                         ((has_lost_ids_ || has_awaited_ids()) && !is_loss_abandoned_) ||
                         !floor_.is_reached_by(summary_) || !has_stored_all(unstored_);
   if (std::exchange(has_lost_orders_, is_below) != is_below) ++revision_;
 }
 
 bool RevocationLog::is_revoked(NodeId id) const {
-  return is_stored_id(id) || duty_log_.contains_id(id) || unstored_.contains_id(id);
+  return is_stored_id(id) || duty_log_.contains_id(id) || is_unstored_id(id);
 }
 
 bool RevocationLog::is_stored_id(NodeId id) const {
@@ -235,6 +236,9 @@ RevocationLog::Result RevocationLog::add_order(ByteView order) {
   auto head = parse_order(order);
   if (!head) return tl::unexpected(head.error());
   if (head->kind == OrderKind::kDuty) {
+    // The order was acceptable when the flash refused it.
+    if (duty_log_.has_unstored_id(*head, head->duty_words) && head->chunk_count == 1)
+      return add_head(*head);
     if (duty_log_.is_late_order(*head)) return tl::unexpected(OrderError::kDutyKeyNotInForce);
     if (const auto refusal = duty_log_.find_refusal(*head)) return tl::unexpected(*refusal);
   }
@@ -246,6 +250,13 @@ RevocationLog::Result RevocationLog::add_order(ByteView order) {
   if (head->is_evidence || would_close_duty_key(*head))
     return tl::unexpected(OrderError::kDutyLimitExceeded);
   return add_verified_order(*head, order);
+}
+
+RevocationLog::Result RevocationLog::add_refused_order(ByteView order) {
+  const OrderHead head = *parse_order(order);
+  if (would_close_duty_key(head)) return add_evidence(head);
+  if (head.is_evidence) return OrderOutcome::kRedundant;
+  return add_verified_order(head, order);
 }
 
 RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
@@ -405,14 +416,16 @@ void RevocationLog::collect_new_ids(ByteView ids, UnstoredState& unstored) const
 }
 
 void RevocationLog::exclude_unstored_order(const StoredOrder& order, const RevocationState& next) {
+  const DutyWords duty_words = order.read_duty_words();
+  if (duty_log_.add_unstored_ids(order.get_header(), duty_words)) ++revision_;
+  // The root may revoke the same ids instead, which gives a state that is not above `next`.
+  if (duty_log_.has_unstored_id(order.get_header(), duty_words)) return update_lost_orders();
   UnstoredState unstored{
       {next.epoch, hasher_.compute_digest(next, &order), next.rotation_count, summary_.id_counts}};
   visit_new_ids(order, [&unstored](NodeId id) {
     unstored.floor.count_id(id);
     unstored.insert_id(id);
   });
-  // The limit counts only stored ids, so further ones are excluded by the node's lack of a key.
-  if (!has_lost_orders_) duty_log_.exclude_ids(order);
   exclude_unstored_state(unstored);
 }
 
@@ -472,6 +485,8 @@ bool RevocationLog::is_worth_storing(const OrderId& id, const StoredOrder& order
                            !find_order(id);
   return (is_evidence || final_key_index_.would_gain_key(order.get_header()) ||
           duty_log_.is_missing_delegation(order.get_header()) ||
+          (duty_log_.has_unstored_id(order.get_header(), order.read_duty_words()) &&
+           duty_log_.has_capacity_for(order.get_header())) ||
           store_.count_covered_orders(order) > 1) &&
          store_.has_capacity_for(order);
 }

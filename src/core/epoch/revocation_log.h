@@ -104,8 +104,7 @@ class RevocationLog {
   bool may_be_revoked(NodeId id) const {
     const bool is_exact = IdBitmap::can_hold_id(id) && !has_lost_ids_;
     return (is_exact ? indexed_ids_.contains_id(id) : filter_.may_contain_id(id)) ||
-           duty_log_.contains_id(id) || unstored_.contains_id(id) ||
-           tracker_.is_in_awaited_bucket(id);
+           duty_log_.contains_id(id) || is_unstored_id(id) || tracker_.is_in_awaited_bucket(id);
   }
   /// Returns the smallest id of the root or a duty key above `after`. Start an enumeration with
   /// kNoNode.
@@ -134,6 +133,9 @@ class RevocationLog {
   /// Verifies and stores a whole encoded order. The signature is checked before redundancy. It
   /// refuses a late duty order, and one past its key's limit, which add_head() stores as evidence.
   [[nodiscard]] Result add_order(ByteView order);
+  /// Stores a whole order that had the result kStorageFailure. It is not verified again, so it also
+  /// counts if its duty key has been retired or made void since.
+  [[nodiscard]] Result add_refused_order(ByteView order);
   /// Starts an order; if it verifies, it replaces one that is partly received. A stored order,
   /// or a single-chunk order that adds nothing, is kRedundant without a signature check.
   [[nodiscard]] Result add_head(const OrderHead& head);
@@ -184,6 +186,9 @@ class RevocationLog {
   Result add_evidence(const OrderHead& head);
   std::optional<NodeId> find_next_stored_id(NodeId after) const;
   bool is_stored_id(NodeId id) const;
+  bool is_unstored_id(NodeId id) const {
+    return unstored_.contains_id(id) || duty_log_.is_unstored_id(id);
+  }
   bool has_new_id(ByteView ids) const;
   bool is_known_redundant(const OrderHead& head) const;
   bool is_known_oversized(const OrderHead& head) const;

@@ -8,7 +8,7 @@ namespace {
 using testing::ElementsAre;
 
 static_assert(sizeof(RevocationLog) <= 6000 + 2 * sizeof(WideIdChecksum) + sizeof(DutyLog));
-static_assert(sizeof(DutyLog) <= 1200);
+static_assert(sizeof(DutyLog) <= 1400);
 
 class RevocationLogTest : public testing::Test {
  protected:
