@@ -21,6 +21,41 @@ TEST(ManyPumpsHeavyTest, BeaconsOfAColdStartDoNotJamTheControlChannel) {
   mesh.expect_no_violation();
 }
 
+/// Runs `mesh` from `start` to `end`, and returns the frames per second and node.
+double measure_frame_rate(FaultMesh& mesh, const Scenario& scenario, ScenarioTime start,
+                          ScenarioTime end) {
+  mesh.simulation.run_until(start);
+  const auto frame_count = std::make_shared<double>();
+  mesh.add_frame_tap([frame_count](NodeId /*sender*/, const Frame& /*frame*/) { ++*frame_count; });
+  mesh.simulation.run_until(end);
+  return *frame_count / std::chrono::duration<double>(end - start).count() /
+         static_cast<double>(scenario.field.nodes.size());
+}
+
+/// A grid of 10 columns whose first `pump_count` nodes in a checkerboard are pumps.
+FaultScenario build_checkerboard(std::uint32_t pump_count, NodeIds& pump_ids) {
+  FaultScenario scenario(PowerMode::kLow, 10, (pump_count + 4) / 5);
+  for (std::uint32_t index = 0; pump_ids.size() < pump_count; ++index) {
+    if ((index / 10 + index) % 2 != 0) continue;
+    scenario.field.nodes[index].role = Role::kPump;
+    pump_ids.push_back(NodeId{index + 1});
+  }
+  scenario.warmup = 120s;
+  return scenario;
+}
+
+TEST(ManyPumpsHeavyTest, RoutesToMoreFailedPumpsThanFitInATableEnd) {
+  NodeIds pump_ids;
+  FaultScenario scenario = build_checkerboard(50, pump_ids);
+  scenario.traffic.reading_interval = 0s;
+  scenario.traffic.commands_per_s = 0;
+  scenario.duration = 300s;
+  scenario.add_event(1s, Action::kKill, pump_ids);
+  FaultMesh mesh(scenario);
+  EXPECT_LT(measure_frame_rate(mesh, scenario, 240s, 300s), 20);
+  mesh.expect_no_violation();
+}
+
 TEST(ManyPumpsTest, IdleNextHopsAreRarelyQueried) {
   FaultMesh mesh(R"(
     seed = 1

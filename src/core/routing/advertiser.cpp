@@ -19,10 +19,29 @@ constexpr int kRouteRefreshContentionTimes = 6;
 constexpr int kSuspectedIdsPenalty = 32 * kUnitCost;
 /// A neighbour that misses them all keeps the advert until it expires, or until it uses the route.
 constexpr std::uint8_t kScopeRetractionCount = 3;
+/// Up to 96 standing searches would otherwise let the neighbours' routes expire.
+constexpr std::size_t kMaxRepeatedSourceCount = 3;
 
 bool has_news(const Route& route, Instant now) {
   return (route.scope.has_new_search && route.scope.get_search_seconds(now) > 0) ||
          (route.advertised_cost == kInfiniteCost) != (route.get_offered_cost(now) == kInfiniteCost);
+}
+
+bool has_news(const RouteSource& source, Instant now) {
+  return source.has_new_search && source.get_search_seconds(now) > 0;
+}
+
+void add_source_advert(RouteSource& source, RouteAdverts& adverts, Instant now) {
+  const std::uint16_t search_seconds = source.get_search_seconds(now);
+  if (adverts.full() || (search_seconds == 0 && source.retraction_count == 0) ||
+      std::ranges::count(adverts, source.get_pump_id(), &RouteAdvert::pump_id) != 0)
+    return;
+  adverts.push_back({.pump_id = source.get_pump_id(),
+                     .distance = source.distance,
+                     .is_out_of_scope = search_seconds == 0,
+                     .search_seconds = search_seconds});
+  source.has_new_search = false;
+  if (source.retraction_count > 0) --source.retraction_count;
 }
 
 }  // namespace
@@ -177,11 +196,12 @@ void Advertiser::transmit_beacon(Instant now) {
       .is_route_refresh = is_short};
   links_.duty_cycle.set_advertised_load(beacon.load);
   for (const RouteAdvert& advert : beacon.adverts) {
-    Route& route = *table_.find_route(advert.pump_id);
-    route.advertised_epoch = advert.distance.get_epoch();
-    route.advertised_cost = route.get_offered_cost(now);
-    if (advert.is_out_of_scope) --route.scope.retraction_count;
-    if (advert.search_seconds > 0) route.scope.has_new_search = false;
+    Route* route = table_.find_route(advert.pump_id);
+    if (route == nullptr) continue;
+    route->advertised_epoch = advert.distance.get_epoch();
+    route->advertised_cost = route->get_offered_cost(now);
+    if (advert.is_out_of_scope) --route->scope.retraction_count;
+    if (advert.search_seconds > 0) route->scope.has_new_search = false;
   }
   for (const Route& route : table_.get_routes()) {
     // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.
@@ -197,7 +217,10 @@ void Advertiser::transmit_beacon(Instant now) {
   const auto is_urgent = [now](const Route& route) {
     return route.is_in_scope(now) && has_news(route, now);
   };
-  if (beacon.adverts.full() && std::ranges::any_of(table_.get_routes(), is_urgent))
+  const auto has_new_search = [now](const RouteSource& source) { return has_news(source, now); };
+  if (beacon.adverts.full() &&
+      (std::ranges::any_of(table_.get_routes(), is_urgent) ||
+       std::ranges::any_of(table_.get_source_table().get_sources(), has_new_search)))
     trigger_beacon(kMinBeaconInterval);
   const EpochKey key = has_key ? links_.keys.get_adopted_key() : EpochKey{};
   links_.transmitter.send_broadcast(
@@ -251,6 +274,16 @@ RouteAdverts Advertiser::select_adverts(Instant now) {
   }
   for (Route& route : routes) {
     if (has_news(route, now)) add_advert(route, adverts, now);
+  }
+  const std::span<RouteSource> sources = table_.get_source_table().get_sources();
+  for (RouteSource& source : sources) {
+    if (has_news(source, now)) add_source_advert(source, adverts, now);
+  }
+  const std::size_t max_size =
+      std::min(adverts.size() + kMaxRepeatedSourceCount, RouteAdverts::capacity());
+  for (std::size_t count = 0; count < sources.size() && adverts.size() < max_size; ++count) {
+    next_source_index_ = (next_source_index_ + 1) % sources.size();
+    add_source_advert(sources[next_source_index_], adverts, now);
   }
   for (std::size_t count = 0; count < routes.size() && !adverts.full(); ++count) {
     next_route_index_ = (next_route_index_ + 1) % routes.size();

@@ -79,6 +79,7 @@ class Advertiser final : public FrameSource {
   /// The neighbours whose pending update answers a route request.
   NeighborSet requesters_;
   std::size_t next_route_index_ = 0;
+  std::size_t next_source_index_ = 0;
   RateLimiter<kTriggerRate> trigger_budget_;
   /// Kept until the update is acknowledged; kNoNode if no retraction is due.
   PerNeighbor<NodeId> retracted_pump_ids_{};

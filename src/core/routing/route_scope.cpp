@@ -9,20 +9,6 @@ namespace {
 
 constexpr std::size_t kScopeSize = kLandmarkCount + kNearPumpCount;
 
-/// Returns kNoNode if no route is reachable.
-NodeId find_last_landmark(const RouteTable& table) {
-  NodeId last_id = kNoNode;
-  for (std::size_t count = 0; count < kLandmarkCount; ++count) {
-    std::optional<NodeId> next_id;
-    for (const Route& route : table.get_routes()) {
-      if (route.is_reachable() && route.pump_id > last_id && (!next_id || route.pump_id < *next_id))
-        next_id = route.pump_id;
-    }
-    last_id = next_id.value_or(last_id);
-  }
-  return last_id;
-}
-
 Proximity compute_proximity(const RouteTable& table, NodeId last_landmark, NodeId pump_id,
                             int cost) {
   if (pump_id <= last_landmark) return Proximity::kClose;
@@ -44,6 +30,19 @@ int estimate_cost(const RouteTable& table, const Route& route) {
 }
 
 }  // namespace
+
+NodeId find_last_landmark(const RouteTable& table) {
+  NodeId last_id = kNoNode;
+  for (std::size_t count = 0; count < kLandmarkCount; ++count) {
+    std::optional<NodeId> next_id;
+    for (const Route& route : table.get_routes()) {
+      if (route.is_reachable() && route.pump_id > last_id && (!next_id || route.pump_id < *next_id))
+        next_id = route.pump_id;
+    }
+    last_id = next_id.value_or(last_id);
+  }
+  return last_id;
+}
 
 void update_proximities(RouteTable& table) {
   const bool has_few_routes = table.count_routes() <= kScopeSize;

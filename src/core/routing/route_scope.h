@@ -20,6 +20,11 @@ constexpr CoarseInstant to_coarse_instant(Instant instant) {
   return std::chrono::time_point_cast<CoarseInstant::duration>(instant);
 }
 
+constexpr std::uint16_t get_remaining_seconds(CoarseInstant end_time, Instant now) {
+  if (now >= end_time) return 0;
+  return static_cast<std::uint16_t>((end_time - to_coarse_instant(now)).count());
+}
+
 enum class Proximity : std::uint8_t {
   /// A landmark, or in the cheaper half of the near pumps. It is near to the next hops too.
   kClose,
@@ -49,11 +54,12 @@ struct RouteScope {
     return now < std::max({demanded_until, required_until, searched_until});
   }
   std::uint16_t get_search_seconds(Instant now) const {
-    if (now >= searched_until) return 0;
-    return static_cast<std::uint16_t>((searched_until - to_coarse_instant(now)).count());
+    return get_remaining_seconds(searched_until, now);
   }
 };
 
+/// Returns the highest id of a landmark, or kNoNode if no route is reachable.
+NodeId find_last_landmark(const RouteTable& table);
 void update_proximities(RouteTable& table);
 /// True if a route to `pump_id` at `cost` would be a landmark's or among the near ones.
 bool is_near(const RouteTable& table, NodeId pump_id, int cost);

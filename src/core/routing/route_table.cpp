@@ -7,14 +7,6 @@ namespace {
 
 constexpr Cost kHysteresis = kUnitCost / 2;
 
-RoutePriority get_priority(const Route& route, Instant now) {
-  if (now < route.scope.required_until || (route.is_reachable() && now < route.active_until))
-    return RoutePriority::kRequired;
-  if (route.get_offered_cost(now) != kInfiniteCost || route.advertised_cost != kInfiniteCost)
-    return RoutePriority::kAdvertised;
-  return now < route.scope.searched_until ? RoutePriority::kSearched : RoutePriority::kUnused;
-}
-
 }  // namespace
 
 const Route* RouteTable::find_route(NodeId pump_id) const {
@@ -30,19 +22,61 @@ std::size_t RouteTable::count_routes() const {
   return routes_.size() - std::ranges::count(routes_, kNoNode, &Route::pump_id);
 }
 
-Route* RouteTable::add_route(NodeId pump_id, RoutePriority priority, Instant now) {
-  if (routes_.empty()) return &routes_.push_back({.pump_id = pump_id});
+RoutePriority RouteTable::get_priority(const Route& route, NodeId last_landmark,
+                                       Instant now) const {
+  if (now < route.scope.required_until || (route.is_reachable() && now < route.active_until))
+    return RoutePriority::kRequired;
+  if (route.scope.has_demand(now) && (route.is_reachable() || !find_advertisers(route).empty()))
+    return RoutePriority::kDemanded;
+  if (route.is_reachable() && route.pump_id <= last_landmark) return RoutePriority::kLandmark;
+  const bool is_advertised =
+      route.get_offered_cost(now) != kInfiniteCost || route.advertised_cost != kInfiniteCost;
+  return is_advertised ? RoutePriority::kAdvertised : RoutePriority::kUnused;
+}
+
+Route* RouteTable::allocate_route(RoutePriority priority, Instant now) {
+  if (routes_.empty()) return &routes_.push_back({});
   Route* route = std::ranges::find(routes_.begin() + 1, routes_.end(), kNoNode, &Route::pump_id);
-  if (route == routes_.end()) {
-    if (!routes_.full()) return &routes_.push_back({.pump_id = pump_id});
-    route = std::ranges::min_element(
-        routes_.begin() + 1, routes_.end(), {},
-        [now](const Route& entry) { return std::pair(get_priority(entry, now), -entry.cost); });
-    if (get_priority(*route, now) >= priority) return nullptr;
+  if (route != routes_.end()) return route;
+  if (!routes_.full()) return &routes_.push_back({});
+  const NodeId last_landmark = find_last_landmark(*this);
+  route = nullptr;
+  std::pair lowest(priority, -int{kInfiniteCost});
+  for (Route& entry : get_routes().subspan(1)) {
+    const std::pair key(get_priority(entry, last_landmark, now), -entry.cost);
+    if (key >= lowest) continue;
+    lowest = key;
+    route = &entry;
   }
-  remove_route(*route);
-  route->pump_id = pump_id;
   return route;
+}
+
+Route* RouteTable::add_route(NodeId pump_id, RoutePriority priority, Instant now) {
+  Route* route = allocate_route(priority, now);
+  if (route != nullptr) replace_route(*route, pump_id, now);
+  return route;
+}
+
+void RouteTable::replace_route(Route& route, NodeId pump_id, Instant now) {
+  Route added{.pump_id = pump_id};
+  if (RouteSource* source = sources_.find_source(pump_id)) {
+    added.distance = source->distance;
+    (source->is_answered ? added.scope.demanded_until : added.scope.searched_until) =
+        source->demanded_until;
+    added.scope.has_new_search = source->has_new_search;
+    added.scope.retraction_count = source->retraction_count;
+    sources_.remove_source(*source);
+  }
+  const bool has_source = route.distance != Distance{} || now < route.scope.searched_until;
+  if (RouteSource* source =
+          has_source ? sources_.add_source(route.pump_id, route.distance) : nullptr) {
+    source->demanded_until = route.scope.searched_until;
+    source->has_new_search = route.scope.has_new_search;
+    if (route.is_reachable() || route.advertised_cost != kInfiniteCost)
+      source->retraction_count = route.scope.retraction_count & 3U;
+  }
+  remove_route(route);
+  route = added;
 }
 
 void RouteTable::remove_route(Route& route) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/routing/advert_set.h"
-#include "core/routing/route_scope.h"
+#include "core/routing/source_table.h"
 
 namespace fieldmesh {
 
@@ -66,9 +66,10 @@ struct Route {
 /// In a full table, a new route replaces one of a lower priority.
 enum class RoutePriority : std::uint8_t {
   kUnused,      // Out of scope, or lost and retracted.
-  kSearched,    // Another node searches for it.
   kAdvertised,  // By this node, or to this node if the route is new.
-  kRequired,    // It carries packets, or this node requires it.
+  kLandmark,
+  kDemanded,  // A neighbour advertises it, and a packet, request or search has named it.
+  kRequired,  // It carries packets, or this node requires it.
 };
 
 class RouteTable {
@@ -85,7 +86,11 @@ class RouteTable {
   /// below `priority`, but never the first. Returns null if there is none.
   Route* add_route(NodeId pump_id, RoutePriority priority = RoutePriority::kAdvertised,
                    Instant now = {});
+  /// Moves the distance and the search of `route` into the source table, and those of `pump_id`
+  /// out of it.
+  void replace_route(Route& route, NodeId pump_id, Instant now);
   void remove_route(Route& route);
+  SourceTable& get_source_table() { return sources_; }
   /// Exchanges the indexes of two routes.
   void swap_routes(Route& left, Route& right);
 
@@ -123,6 +128,8 @@ class RouteTable {
   }
 
  private:
+  Route* allocate_route(RoutePriority priority, Instant now);
+  RoutePriority get_priority(const Route& route, NodeId last_landmark, Instant now) const;
   /// Returns the sequence number for the node's own distance, at most that of its next hop.
   RouteSequence choose_sequence(const Route& route) const;
 
@@ -130,6 +137,7 @@ class RouteTable {
   PerNeighbor<Cost> link_costs_{};
   StaticVector<Route, kRouteCapacity> routes_;
   std::array<AdvertSet, kRouteCapacity> adverts_{};
+  SourceTable sources_;
 };
 
 }  // namespace fieldmesh

@@ -94,7 +94,7 @@ void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts)
     if (!is_acceptable(advert, route) || is_excessive_jump(sender, advert, route)) {
       advert = {.pump_id = advert.pump_id};  // It still replaces the sender's earlier advert.
     } else if (route == nullptr) {
-      route = add_route(advert.pump_id, RoutePriority::kAdvertised);
+      route = add_advertised_route(advert);
     }
     if (route == nullptr) continue;
     // The neighbours of a path in use provide its alternate next hops.
@@ -275,8 +275,7 @@ void Router::follow_assignment() {
   Route* route = table_.find_route(pump_id);
   if (route == nullptr) route = add_route(pump_id, RoutePriority::kRequired);
   if (route == nullptr) {
-    table_.remove_route(home);
-    home.pump_id = pump_id;
+    table_.replace_route(home, pump_id, environment_.get_time());
   } else {
     home.active_until = {};
     record_demand(home);
@@ -423,6 +422,7 @@ void Router::expire_unused_routes(Instant now) {
     table_.expire_adverts(route, now);
     if (route.is_reachable()) update_route(route);
   }
+  table_.get_source_table().expire_sources(now);
 }
 
 void Router::advance_sequence(Instant now) {

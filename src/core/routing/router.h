@@ -122,12 +122,16 @@ class Router final : public FrameSource {
 
   /// Returns null, and counts a drop, if the table has no room.
   Route* add_route(NodeId pump_id, RoutePriority priority);
+  /// As add_route(), with the priority of a search that waits for `advert`.
+  Route* add_advertised_route(const RouteAdvert& advert);
   void require_route_until(NodeId pump_id, CoarseInstant end_time);
   void mark_in_use(Route& route);
   /// Brings `route` into scope for kRouteDemandTimeout.
   void record_demand(Route& route);
   void handle_search(const RouteAdvert& advert);
   void extend_search(Route& route, std::chrono::seconds lifetime);
+  /// Passes on a search for which the route table has no free entry.
+  void extend_source_search(NodeId pump_id, std::chrono::seconds lifetime);
   void handle_keep_request(Route& route);
   void update_scope(Route& route);
   /// Searches for the required routes that are missing, and keeps the far ones.

@@ -25,11 +25,38 @@ constexpr seconds kKeepRequestInterval = 40s;
 
 constexpr seconds get_search_lifetime(int radius) { return (radius + 1) * kSearchLifetimePerHop; }
 
+/// A smaller extension waits for an ordinary beacon.
+constexpr bool is_search_new(seconds lifetime, seconds remaining) {
+  return lifetime > 2 * remaining;
+}
+
 }  // namespace
 
 Route* Router::add_route(NodeId pump_id, RoutePriority priority) {
   Route* route = table_.add_route(pump_id, priority, environment_.get_time());
   if (route == nullptr) environment_.count_drop(DropReason::kRouteTableFull);
+  return route;
+}
+
+Route* Router::add_advertised_route(const RouteAdvert& advert) {
+  const Instant now = environment_.get_time();
+  RouteSource* source = table_.get_source_table().find_source(advert.pump_id);
+  const bool is_demanded = source != nullptr && source->has_demand(now);
+  const bool is_landmark = advert.pump_id < find_last_landmark(table_);
+  Route* route = add_route(advert.pump_id, is_demanded   ? RoutePriority::kDemanded
+                                           : is_landmark ? RoutePriority::kLandmark
+                                                         : RoutePriority::kAdvertised);
+  if (route != nullptr) {
+    // An unfeasible advert is worth a request only if the pump is near.
+    if (!is_near(table_, advert.pump_id, advert.cost)) route->scope.proximity = Proximity::kFar;
+  } else if (source != nullptr) {
+    source->age = 0;
+    // The search would otherwise keep the route in its neighbours' tables for hours.
+    if (is_demanded && !source->is_answered) {
+      source->is_answered = true;
+      source->demanded_until = to_coarse_instant(now + kRouteDemandTimeout);
+    }
+  }
   return route;
 }
 
@@ -79,8 +106,28 @@ void Router::handle_search(const RouteAdvert& advert) {
   if (lifetime <= 0s || advert.pump_id == environment_.own_id ||
       revocations_.is_revoked(advert.pump_id))
     return;
-  if (route == nullptr) route = add_route(advert.pump_id, RoutePriority::kSearched);
-  if (route != nullptr) extend_search(*route, lifetime);
+  if (route == nullptr)
+    route = table_.add_route(advert.pump_id, RoutePriority::kUnused, environment_.get_time());
+  if (route == nullptr) return extend_source_search(advert.pump_id, lifetime);
+  extend_search(*route, lifetime);
+}
+
+void Router::extend_source_search(NodeId pump_id, seconds lifetime) {
+  const Instant now = environment_.get_time();
+  SourceTable& sources = table_.get_source_table();
+  RouteSource* source = sources.find_source(pump_id);
+  if (source == nullptr) {
+    if (sources.is_full()) environment_.count_drop(DropReason::kRouteTableFull);
+    source = sources.add_source(pump_id);
+    if (source == nullptr) return;
+  }
+  const seconds remaining(source->get_search_seconds(now));
+  if ((source->is_answered && source->has_demand(now)) || lifetime <= remaining) return;
+  source->is_answered = false;
+  source->demanded_until = to_coarse_instant(now + lifetime);
+  if (!is_search_new(lifetime, remaining)) return;
+  source->has_new_search = true;
+  advertiser_.trigger_beacon(environment_.get_reply_timeout());
 }
 
 void Router::extend_search(Route& route, seconds lifetime) {
@@ -88,7 +135,7 @@ void Router::extend_search(Route& route, seconds lifetime) {
   const seconds remaining(route.scope.get_search_seconds(now));
   if (lifetime <= remaining) return;
   route.scope.searched_until = to_coarse_instant(now + lifetime);
-  if (lifetime <= 2 * remaining) return;
+  if (!is_search_new(lifetime, remaining)) return;
   route.scope.has_new_search = true;
   advertiser_.trigger_beacon(environment_.get_reply_timeout());
   // Its adverts may be unfeasible, which no other node can see.
@@ -159,6 +206,12 @@ void Router::restart_searches() {
   // A revoked node may have started any of them. The others are repeated by their origins.
   for (Route& route : table_.get_routes())
     route.scope.searched_until = route.scope.search_starts_at = {};
+  SourceTable& sources = table_.get_source_table();
+  for (std::size_t index = sources.get_sources().size(); index-- > 0;) {
+    RouteSource& source = sources.get_sources()[index];
+    source.demanded_until = {};
+    if (revocations_.is_revoked(source.get_pump_id())) sources.remove_source(source);
+  }
   maintain_at_ = {};
 }
 

@@ -39,6 +39,15 @@ class RouteScopeTest : public testing::Test, public RelayMesh {
         std::array{RouteAdvert{.pump_id = pump_id, .search_seconds = search_seconds}});
     child.send_frame(relay, FrameType::kRouteUpdate, encode_route_adverts(adverts));
   }
+  void send_searches(std::size_t count) {
+    for (std::uint32_t index = 0; index < count; ++index) {
+      send_search(NodeId{to_underlying(kUnknownPumpId) + index}, 1000);
+      mesh.run_for(10ms);
+    }
+  }
+  bool has_route(NodeId pump_id) {
+    return std::ranges::count(relay.get_status().routes, pump_id, &RouteStatus::pump_id) != 0;
+  }
 
   ScriptedDevice& parent = add_parent(relay, kParentRank);
 };
@@ -76,13 +85,57 @@ TEST_F(RouteScopeTest, StateChangeEndsTheSearchesOfOtherNodes) {
   EXPECT_THAT(collect_adverts(), Not(Contains(Key(kUnknownPumpId))));
 }
 
-TEST_F(RouteScopeTest, SearchesDisplaceNoAdvertisedRouteAndTheirOverflowIsCounted) {
+TEST_F(RouteScopeTest, SearchesDisplaceNoRouteAndTheirOverflowIsCounted) {
+  const std::size_t route_count = relay.get_status().routes.size();
+  send_searches(kMaxPumpCount);
+  EXPECT_EQ(relay.get_status().routes.size(), route_count);
+  EXPECT_EQ(relay.get_drop_count(DropReason::kRouteTableFull), route_count);
+}
+
+TEST_F(RouteScopeTest, SearchesForFailedPumpsDoNotHideARunningOne) {
+  send_searches(2 * kRouteCapacity);
+  mesh.run_for(30s);
+  constexpr NodeId kRunningPumpId{900};
+  send_search(kRunningPumpId, 1000);
+  ASSERT_GT(collect_adverts(4s)[kRunningPumpId].search_seconds, 0);
+  advertise_route(parent, relay, 20 * kParentRank, 20 * kParentRank, kRunningPumpId);
+  EXPECT_NE(collect_adverts().at(kRunningPumpId).cost, kInfiniteCost);
+}
+
+TEST_F(RouteScopeTest, StandingSearchesLeaveRoomInTheBeaconsForRoutes) {
+  send_searches(3 * kRouteCapacity);
+  mesh.run_for(60s);
+  const auto adverts = collect_adverts(5 * kBeaconInterval);
+  for (std::uint32_t index = 0; index < kNearPumpCount; ++index)
+    EXPECT_THAT(adverts, Contains(Key(NodeId{kFirstOtherPump + index})));
+}
+
+TEST_F(RouteScopeTest, FarRoutesInUseReplaceUnusedNearOnes) {
+  for (std::uint32_t index = 0; index < kRouteCapacity - 1; ++index) {
+    const NodeId pump_id{to_underlying(kUnknownPumpId) + index};
+    send_search(pump_id, 1000);
+    mesh.run_for(100ms);
+    advertise_route(parent, relay, 20 * kParentRank, 20 * kParentRank, pump_id);
+    mesh.run_for(100ms);
+    EXPECT_TRUE(has_route(pump_id)) << index;
+  }
+}
+
+TEST_F(RouteScopeTest, EvictedRouteKeepsItsFeasibilityDistance) {
+  advertise_route(parent, relay, 10 * kParentRank, kInfiniteCost, kFarPumpId);
+  mesh.run_for(1s);
   for (std::uint32_t index = 0; index < kRouteCapacity; ++index) {
-    send_search(NodeId{to_underlying(kUnknownPumpId) + index}, 1000);
+    advertise_route(parent, relay, 20 * kParentRank, 20 * kParentRank,
+                    NodeId{to_underlying(kUnknownPumpId) + index});
     mesh.run_for(10ms);
   }
-  EXPECT_EQ(relay.get_status().routes.size(), kLandmarkCount + kNearPumpCount);
-  EXPECT_EQ(relay.get_drop_count(DropReason::kRouteTableFull), kLandmarkCount + kNearPumpCount);
+  // The child's route leads through the relay.
+  advertise_route(child, relay, 11 * kParentRank, 11 * kParentRank, kFarPumpId);
+  mesh.run_for(1s);
+  EXPECT_FALSE(has_route(kFarPumpId));
+  advertise_route(parent, relay, 10 * kParentRank, 10 * kParentRank, kFarPumpId);
+  mesh.run_for(1s);
+  EXPECT_TRUE(has_route(kFarPumpId));
 }
 
 TEST_F(RouteScopeTest, LostClosePumpIsSearchedFor) {
