@@ -6,17 +6,14 @@
 namespace fieldmesh {
 
 GroupCommit::GroupCommit(const TransportContext& context, PumpStore& store, WallClock& wall_clock)
-    : context_(context),
-      store_(store),
-      wall_clock_(wall_clock),
-      last_cursor_(store.get_last_inbox_cursor()) {}
+    : context_(context), store_(store), wall_clock_(wall_clock) {}
 
-bool GroupCommit::has_message_capacity() const {
-  return batch_.messages.size() < kMaxUncommittedMessageCount;
+bool GroupCommit::has_message_capacity(NodeId source) const {
+  return batch_.messages.size() < kMaxUncommittedMessageCount + held_message_count_ &&
+         !held_groups_.contains({WriteGroup::Kind::kControllerRows, source});
 }
 
-void GroupCommit::stage_message(InboxMessage message) {
-  message.cursor = last_cursor_ = InboxCursor{to_underlying(last_cursor_) + 1};
+void GroupCommit::stage_message(const InboxMessage& message) {
   batch_.messages.push_back(message);
   if (message.kind == MessageKind::kValve) stage_valve_report(message);
   schedule_commit();
@@ -64,14 +61,7 @@ std::map<NodeId, std::vector<MessageId>> GroupCommit::discard_revoked_messages()
     discarded_ids[message.source].push_back(message.id);
     return true;
   });
-  assign_cursors();
   return discarded_ids;
-}
-
-void GroupCommit::assign_cursors() {
-  std::uint64_t cursor = to_underlying(store_.get_last_inbox_cursor());
-  for (InboxMessage& message : batch_.messages) message.cursor = InboxCursor{++cursor};
-  last_cursor_ = InboxCursor{cursor};
 }
 
 GroupCommit::CommandUpdate* GroupCommit::stage_command(NodeId destination, MessageId id) {
@@ -152,7 +142,8 @@ ValveCommandStatus GroupCommit::get_staged_status(const Command& stored) const {
 }
 
 void GroupCommit::schedule_commit() {
-  if (deadline_ == kNever) deadline_ = context_.clock.get_time() + kGroupCommitDelay;
+  if (!is_backing_off_)
+    deadline_ = std::min(deadline_, context_.clock.get_time() + kGroupCommitDelay);
 }
 
 bool GroupCommit::commit_writes() { return commit_with_commands({}, {}) && deadline_ == kNever; }
@@ -168,91 +159,158 @@ bool GroupCommit::commit_with_commands(const std::vector<Command>& commands,
                                        const std::vector<CancelRequest>& cancels) {
   retry_deferred_updates();
   deadline_ = context_.clock.get_time() + kCommitRetryInterval;
+  is_backing_off_ = true;
   // An order that is verified but not stored may revoke the source of a staged message.
   if (context_.revocations.has_lost_orders() && !batch_.messages.empty()) return false;
-  has_failed_ = !commit_except({}, commands, cancels);
-  if (!has_failed_) {
-    deadline_ = kNever;
-    return true;
+  retry_held_group();
+  std::vector<WriteGroup> groups = list_staged_groups();
+  // The version waits for every record.
+  const bool has_held_record =
+      !held_groups_.empty() && held_groups_.begin()->kind == WriteGroup::Kind::kControllerRows;
+  std::erase_if(groups, [&](const WriteGroup& group) {
+    return held_groups_.contains(group) ||
+           (has_held_record && group.kind == WriteGroup::Kind::kTableVersion);
+  });
+  const bool has_request = !commands.empty() || !cancels.empty();
+  const bool is_everything_held = groups.empty() && !has_request && !held_groups_.empty();
+  bool is_stored = is_everything_held || commit_groups(groups, commands, cancels);
+  is_backing_off_ = !is_stored && !store_.has_failed_on_damage();
+  if (is_backing_off_) {
+    is_stored = commit_without_readings(groups, commands, cancels);
+  } else if (!is_stored && (!has_request || !commit_groups(groups))) {
+    isolate_damage(groups);
   }
-  // A store that is too full for readings has reserved space for everything else.
-  std::set<NodeId> held_ids;
-  for (const InboxMessage& message : batch_.messages) {
-    if (message.kind != MessageKind::kValve) held_ids.insert(message.source);
-  }
-  const bool has_other_writes = !commands.empty() || !cancels.empty() ||
-                                !command_updates_.empty() || batch_.assigned_ids ||
-                                controllers_.size() > held_ids.size();
-  if (!held_ids.empty() && has_other_writes && commit_except(held_ids, commands, cancels))
-    return true;
-  // A damaged page of another table must not stop the readings.
-  if (store_.find_damage() && !controllers_.empty()) commit_controller_rows();
-  return false;
-}
-
-void GroupCommit::commit_controller_rows() {
-  auto command_updates = std::exchange(command_updates_, {});
-  auto assigned_ids = std::exchange(batch_.assigned_ids, std::nullopt);
-  const auto table_version = std::exchange(batch_.table_version, std::nullopt);
-  auto heard_devices = std::exchange(batch_.heard_devices, {});
-  std::ignore = commit_except({}, {}, {});
-  command_updates_ = std::move(command_updates);
-  batch_.assigned_ids = std::move(assigned_ids);
-  batch_.table_version = table_version;
-  batch_.heard_devices = std::move(heard_devices);
-}
-
-bool GroupCommit::commit_except(const std::set<NodeId>& held_ids,
-                                const std::vector<Command>& commands,
-                                const std::vector<CancelRequest>& cancels) {
-  std::optional<PumpBatch> whole_batch;
-  if (!held_ids.empty()) whole_batch = batch_;
-  PumpBatch held_rows = take_rows(held_ids);
-  // A held record may have the valve doubt that the table has caused.
-  if (!held_ids.empty())
-    held_rows.table_version = std::exchange(batch_.table_version, std::nullopt);
-  assign_cursors();
-  batch_.commands = commands;
-  batch_.cancels = cancels;
-  for (const auto& [key, update] : command_updates_) batch_.commands.push_back(update.command);
-  batch_.controllers.clear();
-  for (const auto& [id, record] : controllers_) {
-    if (!held_ids.contains(id)) batch_.controllers.push_back(encode_controller_row(id, *record));
-  }
-  const bool is_stored = store_.commit_batch(batch_);
-  if (is_stored) {
-    notify_observer();
-    batch_ = std::move(held_rows);
-    std::erase_if(controllers_, [&](const auto& entry) { return !held_ids.contains(entry.first); });
-    command_updates_.clear();
-  } else if (whole_batch) {
-    batch_ = std::move(*whole_batch);
-  }
-  assign_cursors();
+  held_message_count_ = std::ranges::count_if(batch_.messages, [this](const InboxMessage& message) {
+    return held_groups_.contains({WriteGroup::Kind::kControllerRows, message.source});
+  });
+  has_failed_ = is_backing_off_ || !list_staged_groups().empty();
+  if (!has_failed_) deadline_ = kNever;
   return is_stored;
 }
 
-PumpBatch GroupCommit::take_rows(const std::set<NodeId>& sources) {
-  PumpBatch taken;
-  const auto move_rows = [&](auto& rows, auto& taken_rows) {
-    const auto has_source = [&](const auto& row) { return sources.contains(row.source); };
-    std::ranges::copy_if(rows, std::back_inserter(taken_rows), has_source);
-    std::erase_if(rows, has_source);
-  };
-  move_rows(batch_.messages, taken.messages);
-  move_rows(batch_.ranges, taken.ranges);
-  return taken;
+std::vector<GroupCommit::WriteGroup> GroupCommit::list_staged_groups() const {
+  using enum WriteGroup::Kind;
+  std::set<WriteGroup> groups;
+  for (const auto& [id, record] : controllers_) groups.insert({kControllerRows, id});
+  for (const InboxMessage& message : batch_.messages)
+    groups.insert({kControllerRows, message.source});
+  for (const ReadingRange& range : batch_.ranges) groups.insert({kControllerRows, range.source});
+  for (const NodeId id : batch_.refilling_ids) groups.insert({kControllerRows, id});
+  for (const auto& [key, update] : command_updates_) groups.insert({kCommandUpdates, key.first});
+  if (batch_.assigned_ids) groups.insert({kAssignedIds});
+  if (!batch_.heard_devices.empty()) groups.insert({kHeardDevices});
+  if (batch_.table_version) groups.insert({kTableVersion});
+  return {groups.begin(), groups.end()};
 }
 
-void GroupCommit::notify_observer() const {
-  if (!batch_.messages.empty()) context_.observer.on_inbox_changed();
+void GroupCommit::retry_held_group() {
+  if (held_groups_.empty() || context_.clock.get_time() < held_retry_at_) return;
+  held_retry_at_ = context_.clock.get_time() + kCommitRetryInterval;
+  const auto next = held_groups_.upper_bound(last_retried_group_);
+  last_retried_group_ = next == held_groups_.end() ? *held_groups_.begin() : *next;
+  // A read error can pass. The next commit then shows which of the others still fail.
+  if (commit_groups({&last_retried_group_, 1})) held_groups_.clear();
+}
+
+void GroupCommit::isolate_damage(WriteGroups groups) {
+  if (!store_.has_failed_on_damage() || groups.empty()) return;
+  if (groups.size() == 1) {
+    held_groups_.insert(groups.front());
+    held_retry_at_ = context_.clock.get_time() + kCommitRetryInterval;
+    return;
+  }
+  const std::size_t middle = groups.size() / 2;
+  for (const WriteGroups half : {groups.first(middle), groups.subspan(middle)}) {
+    if (!commit_groups(half)) isolate_damage(half);
+  }
+}
+
+// A store that is too full for readings has reserved space for everything else.
+bool GroupCommit::commit_without_readings(WriteGroups groups, const std::vector<Command>& commands,
+                                          const std::vector<CancelRequest>& cancels) {
+  std::set<WriteGroup> omitted_groups;
+  for (const InboxMessage& message : batch_.messages) {
+    if (message.kind != MessageKind::kValve)
+      omitted_groups.insert({WriteGroup::Kind::kControllerRows, message.source});
+  }
+  if (omitted_groups.empty()) return false;
+  omitted_groups.insert({WriteGroup::Kind::kTableVersion});
+  std::vector<WriteGroup> other_groups;
+  std::ranges::set_difference(groups, omitted_groups, std::back_inserter(other_groups));
+  if (other_groups.empty() && commands.empty() && cancels.empty()) return false;
+  if (commit_groups(other_groups, commands, cancels)) return true;
+  isolate_damage(other_groups);
+  return false;
+}
+
+PumpBatch GroupCommit::make_batch(WriteGroups groups) const {
+  using enum WriteGroup::Kind;
+  const auto has_rows = [groups](NodeId id) { return contains_group(groups, kControllerRows, id); };
+  PumpBatch batch;
+  std::ranges::copy_if(batch_.messages, std::back_inserter(batch.messages), has_rows,
+                       &InboxMessage::source);
+  std::uint64_t cursor = to_underlying(store_.get_last_inbox_cursor());
+  for (InboxMessage& message : batch.messages) message.cursor = InboxCursor{++cursor};
+  std::ranges::copy_if(batch_.ranges, std::back_inserter(batch.ranges), has_rows,
+                       &ReadingRange::source);
+  std::ranges::copy_if(batch_.refilling_ids,
+                       std::inserter(batch.refilling_ids, batch.refilling_ids.end()), has_rows);
+  for (const auto& [id, record] : controllers_) {
+    if (has_rows(id)) batch.controllers.push_back(encode_controller_row(id, *record));
+  }
   for (const auto& [key, update] : command_updates_) {
+    if (contains_group(groups, kCommandUpdates, key.first))
+      batch.commands.push_back(update.command);
+  }
+  if (contains_group(groups, kAssignedIds)) batch.assigned_ids = batch_.assigned_ids;
+  if (contains_group(groups, kHeardDevices)) batch.heard_devices = batch_.heard_devices;
+  // A record that stays staged may have the valve doubt that the table has caused.
+  if (contains_group(groups, kTableVersion) && batch.controllers.size() == controllers_.size())
+    batch.table_version = batch_.table_version;
+  return batch;
+}
+
+bool GroupCommit::commit_groups(WriteGroups groups, const std::vector<Command>& commands,
+                                const std::vector<CancelRequest>& cancels) {
+  PumpBatch batch = make_batch(groups);
+  batch.commands.insert(batch.commands.begin(), commands.begin(), commands.end());
+  batch.cancels = cancels;
+  if (!store_.commit_batch(batch)) return false;
+  notify_observer(groups, batch);
+  remove_committed_writes(groups, batch);
+  return true;
+}
+
+void GroupCommit::remove_committed_writes(WriteGroups groups, const PumpBatch& batch) {
+  using enum WriteGroup::Kind;
+  const auto has_rows = [groups](NodeId id) { return contains_group(groups, kControllerRows, id); };
+  const auto has_source = [&](const auto& row) { return has_rows(row.source); };
+  std::erase_if(batch_.messages, has_source);
+  std::erase_if(batch_.ranges, has_source);
+  std::erase_if(batch_.refilling_ids, has_rows);
+  std::erase_if(controllers_, [&](const auto& entry) { return has_rows(entry.first); });
+  std::erase_if(command_updates_, [groups](const auto& entry) {
+    return contains_group(groups, kCommandUpdates, entry.first.first);
+  });
+  if (batch.assigned_ids) batch_.assigned_ids.reset();
+  if (!batch.heard_devices.empty()) batch_.heard_devices.clear();
+  if (batch.table_version) batch_.table_version.reset();
+}
+
+void GroupCommit::notify_observer(WriteGroups groups, const PumpBatch& batch) const {
+  if (!batch.messages.empty()) context_.observer.on_inbox_changed();
+  for (const auto& [key, update] : command_updates_) {
+    if (!contains_group(groups, WriteGroup::Kind::kCommandUpdates, key.first)) continue;
     const Command& command = update.command;
     if (update.is_completed) {
       context_.observer.on_message_completed(command.destination, command.id, command.state);
     }
     if (update.is_reported) context_.observer.on_valve_reported(command.destination, command.id);
   }
+}
+
+bool GroupCommit::contains_group(WriteGroups groups, WriteGroup::Kind kind, NodeId controller) {
+  return std::ranges::binary_search(groups, WriteGroup{kind, controller});
 }
 
 }  // namespace fieldmesh

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 #include <utility>
 
 #include "core/transport/transport_context.h"
@@ -19,14 +20,15 @@ struct DatedValveReport {
 };
 
 /// Collects a pump's writes and commits them in one transaction. A failed commit keeps them for the
-/// next attempt. The Observer hears of a write only after it is durable.
+/// next attempt. Damaged data holds back only the writes that need it. The Observer hears of a
+/// write only after it is durable.
 class GroupCommit {
  public:
   GroupCommit(const TransportContext& context, PumpStore& store, WallClock& wall_clock);
 
-  bool has_message_capacity() const;
-  /// Assigns the cursor.
-  void stage_message(InboxMessage message);
+  bool has_message_capacity(NodeId source) const;
+  /// The commit assigns the cursor.
+  void stage_message(const InboxMessage& message);
   /// See PumpBatch::ranges.
   void stage_range(const ReadingRange& range);
   /// See PumpBatch::refilling_ids.
@@ -55,8 +57,8 @@ class GroupCommit {
 
   /// When commit_writes() is due; kNever if nothing is staged.
   Instant get_deadline() const { return deadline_; }
-  /// If the store refuses the writes, commits those that do not depend on a staged reading. Returns
-  /// true if nothing remains staged.
+  /// If the store refuses the writes, commits those that it can. Returns true if nothing remains
+  /// staged.
   [[nodiscard]] bool commit_writes();
   /// Writes the arguments, with the staged writes if possible. They are discarded on failure.
   [[nodiscard]] bool commit_new_commands(const std::vector<Command>& commands,
@@ -74,6 +76,25 @@ class GroupCommit {
     bool is_reported = false;
   };
 
+  /// Staged writes that must be committed together.
+  struct WriteGroup {
+    enum class Kind : std::uint8_t {
+      /// The record, messages and ranges of `controller`.
+      kControllerRows,
+      kCommandUpdates,
+      kAssignedIds,
+      kHeardDevices,
+      kTableVersion,
+    };
+
+    Kind kind;
+    NodeId controller = kNoNode;
+
+    auto operator<=>(const WriteGroup&) const = default;
+  };
+  /// Ascending.
+  using WriteGroups = std::span<const WriteGroup>;
+
   /// Returns nullptr if this disk does not have the command.
   CommandUpdate* stage_command(NodeId destination, MessageId id);
   void stage_valve_report(const InboxMessage& message);
@@ -82,19 +103,24 @@ class GroupCommit {
   /// Returns true if `commands` and `cancels` are stored.
   [[nodiscard]] bool commit_with_commands(const std::vector<Command>& commands,
                                           const std::vector<CancelRequest>& cancels);
-  /// Leaves out the records and messages of `held_ids`.
-  [[nodiscard]] bool commit_except(const std::set<NodeId>& held_ids,
-                                   const std::vector<Command>& commands,
-                                   const std::vector<CancelRequest>& cancels);
-  /// Commits the controllers' records and messages, and keeps the other writes staged.
-  void commit_controller_rows();
-  /// Moves the staged rows of `sources` to the result.
-  PumpBatch take_rows(const std::set<NodeId>& sources);
-  void assign_cursors();
+  static bool contains_group(WriteGroups groups, WriteGroup::Kind kind,
+                             NodeId controller = kNoNode);
+  std::vector<WriteGroup> list_staged_groups() const;
+  /// Tries one of `held_groups_` in each kCommitRetryInterval.
+  void retry_held_group();
+  /// `groups` have failed on damaged data. Commits those that do not need it, and holds the others.
+  void isolate_damage(WriteGroups groups);
+  [[nodiscard]] bool commit_without_readings(WriteGroups groups,
+                                             const std::vector<Command>& commands,
+                                             const std::vector<CancelRequest>& cancels);
+  PumpBatch make_batch(WriteGroups groups) const;
+  [[nodiscard]] bool commit_groups(WriteGroups groups, const std::vector<Command>& commands = {},
+                                   const std::vector<CancelRequest>& cancels = {});
+  void remove_committed_writes(WriteGroups groups, const PumpBatch& batch);
   /// Keeps `update` for a later commit if the store cannot read the command that it changes.
   void run_or_defer(const CommandKey& key, const std::function<void()>& update);
   void retry_deferred_updates();
-  void notify_observer() const;
+  void notify_observer(WriteGroups groups, const PumpBatch& batch) const;
 
   const TransportContext& context_;
   PumpStore& store_;
@@ -105,9 +131,15 @@ class GroupCommit {
   std::multimap<CommandKey, std::function<void()>> deferred_updates_;
   Instant deferred_retry_at_{};
   std::map<NodeId, std::vector<DatedValveReport>> valve_reports_;
-  InboxCursor last_cursor_;
+  /// They have failed on damaged data, and are left out of the other commits.
+  std::set<WriteGroup> held_groups_;
+  WriteGroup last_retried_group_{};
+  Instant held_retry_at_{};
+  std::size_t held_message_count_ = 0;
   Instant deadline_ = kNever;
   bool has_failed_ = false;
+  /// `deadline_` is that of a retry, for which new writes wait too.
+  bool is_backing_off_ = false;
 };
 
 }  // namespace fieldmesh

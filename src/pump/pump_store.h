@@ -115,8 +115,9 @@ class PumpStore {
   virtual std::optional<InboxMessage> read_inbox(InboxCursor cursor) const = 0;
   /// The highest cursor ever committed, even if that message has since been deleted.
   virtual InboxCursor get_last_inbox_cursor() const = 0;
-  /// Set once any access has found a damaged page.
-  virtual std::optional<std::string> find_damage() const { return std::nullopt; }
+  /// True if the latest commit_batch() has failed because it needs damaged data. A part of its
+  /// batch may then succeed.
+  virtual bool has_failed_on_damage() const { return false; }
 
  protected:
   ~PumpStore() = default;

@@ -138,7 +138,7 @@ void ReadingReceiver::handle_message(const UpHeader& header, SequenceNumber sequ
   const RangeRequest& request = state_.request;
   const SequenceNumber& position = request.position.sequence;
   if (sequence < position || sequence >= request.end || sequence - position >= kMaxWindowSize ||
-      !writes_.has_message_capacity()) {
+      !writes_.has_message_capacity(controller_)) {
     return;
   }
   load_table();

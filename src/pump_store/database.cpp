@@ -4,15 +4,26 @@
 
 #include <utility>
 
+#include "host/text.h"
 #include "pump_store/database_checks.h"
 #include "pump_store/database_files.h"
+#include "pump_store/row_checksum.h"
 
 namespace fieldmesh {
 namespace {
 
+std::string describe_error(sqlite3* connection, std::string_view reason) {
+  return fmt::format("{}: {}", sqlite3_db_filename(connection, "main"), reason);
+}
+
 template <typename Exception>
 [[noreturn]] void throw_error(sqlite3* connection, std::string_view reason) {
-  throw Exception(fmt::format("{}: {}", sqlite3_db_filename(connection, "main"), reason));
+  throw Exception(describe_error(connection, reason));
+}
+
+[[noreturn]] void throw_recorded_damage(sqlite3* connection, std::string_view reason,
+                                        std::optional<std::string>& damage) {
+  throw CorruptDatabaseError(damage.emplace(describe_error(connection, reason)));
 }
 
 void check_status(sqlite3* connection, int status) {
@@ -61,12 +72,28 @@ ByteView Query::get_blob(int column, std::size_t max_size) const {
   const void* data = sqlite3_column_blob(statement_.get(), column);
   const std::size_t size = sqlite3_column_bytes(statement_.get(), column);
   if (size > max_size) {
-    throw_error<CorruptDatabaseError>(
+    throw_recorded_damage(
         sqlite3_db_handle(statement_.get()),
         fmt::format("a value of column {} has {} bytes, expected at most {}",
-                    sqlite3_column_name(statement_.get(), column), size, max_size));
+                    sqlite3_column_name(statement_.get(), column), size, max_size),
+        *damage_);
   }
   return {static_cast<const std::uint8_t*>(data), size};
+}
+
+void Query::verify_checksum(int column, std::string_view table) const {
+  sqlite3_stmt* statement = statement_.get();
+  // A damaged pointer to a row can yield one that has only NULLs.
+  if (column >= sqlite3_column_count(statement) || (is_null(column) && !is_null(1))) return;
+  std::vector<sqlite3_value*> values(column);
+  for (int index = 0; index < column; ++index)
+    values[index] = sqlite3_column_value(statement, index);
+  if (!is_null(column) && compute_row_checksum(values) == get_integer<std::int64_t>(column)) return;
+  throw_recorded_damage(
+      sqlite3_db_handle(statement),
+      fmt::format("the row of {} with {}={} is damaged", table, sqlite3_column_name(statement, 0),
+                  get_integer<std::int64_t>(0)),
+      *damage_);
 }
 
 Database::Database(const std::filesystem::path& path, Access access) {
@@ -82,6 +109,23 @@ Database::Database(const std::filesystem::path& path, Access access) {
   sqlite3_busy_timeout(connection, kBusyTimeoutMs);
   // Otherwise SQLite compiles a statement again whenever a partial index might match a bound value.
   sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_QPSG, 1, nullptr);
+  check_status(connection, register_row_checksum(connection));
+}
+
+void Database::verify_table(const std::string& table) const {
+  if (verified_tables_.contains(table)) return;
+  Query row = start_query(fmt::format("PRAGMA integrity_check({})", table));
+  if (!row.fetch_row() || to_string_view(row.get_blob(0)) != "ok")
+    throw_damage(fmt::format("the table {} is malformed", table));
+  verified_tables_.insert(table);
+}
+
+void Database::record_damage(std::string_view reason) const {
+  damage_ = describe_error(get_handle(), reason);
+}
+
+void Database::throw_damage(std::string_view reason) const {
+  throw_recorded_damage(get_handle(), reason, damage_);
 }
 
 void Database::execute_script(const std::string& sql) {
@@ -210,6 +254,11 @@ sqlite3_stmt* Database::prepare_statement(std::string_view sql) const {
                                   SQLITE_PREPARE_PERSISTENT, &statement, nullptr));
   statements_.emplace(sql, Statement(statement, sqlite3_finalize));
   return statement;
+}
+
+ReadSnapshot::ReadSnapshot(const Database& database) {
+  if (sqlite3_txn_state(database.get_handle(), "main") != SQLITE_TXN_NONE) return;
+  open_query_.emplace(database.start_query("SELECT 1 FROM main.sqlite_schema")).fetch_row();
 }
 
 }  // namespace fieldmesh

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "core/base/bytes.h"
@@ -63,9 +64,16 @@ class Query {
   T get_integer(int column) const {
     return static_cast<T>(sqlite3_column_int64(statement_.get(), column));
   }
+  bool is_null(int column) const {
+    return sqlite3_column_type(statement_.get(), column) == SQLITE_NULL;
+  }
   WallTime get_time(int column) const;
   /// Valid until the next fetch_row(). A blob larger than `max_size` is an error.
   ByteView get_blob(int column, std::size_t max_size = SIZE_MAX) const;
+  /// Throws CorruptDatabaseError unless `column` is the `row_checksum()` of the columns before it.
+  /// A row has none if the column is NULL, or absent as in an older schema. Column 1 must be
+  /// NOT NULL.
+  void verify_checksum(int column, std::string_view table) const;
 
  private:
   void bind_integer(std::int64_t value);
@@ -126,6 +134,12 @@ class Database {
   /// The size of the write-ahead log, or 0 if there is none.
   std::uintmax_t measure_log_bytes() const;
 
+  /// Throws CorruptDatabaseError if SQLite's own check of `table` fails, as it does if a row has
+  /// vanished from its page. A connection reads the whole table for that, but only once.
+  void verify_table(const std::string& table) const;
+  /// Both report damage that SQLite has not noticed.
+  void record_damage(std::string_view reason) const;
+  [[noreturn]] void throw_damage(std::string_view reason) const;
   /// Returns the message of the latest CorruptDatabaseError of this connection.
   std::optional<std::string> find_damage() const { return damage_; }
 
@@ -147,8 +161,18 @@ class Database {
   std::string deferred_script_;
   std::size_t uncertain_commit_count_ = 0;
   mutable std::optional<std::string> damage_;
+  mutable std::set<std::string> verified_tables_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_{nullptr, sqlite3_close};
   mutable std::map<std::string, Statement, std::less<>> statements_;
+};
+
+/// While it exists, all queries of `database` read the same state. Instances can be nested.
+class ReadSnapshot {
+ public:
+  explicit ReadSnapshot(const Database& database);
+
+ private:
+  std::optional<Query> open_query_;
 };
 
 }  // namespace fieldmesh

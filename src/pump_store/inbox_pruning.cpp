@@ -38,8 +38,9 @@ std::size_t delete_oldest_messages(Database& database, InboxCursor last, std::ui
       "(SELECT max(first_cursor) FROM inbox_minutes WHERE first_cursor <= ? + 1)",
       last);
   // On a full disk, the new rows need the pages that the deletions have freed.
-  if (version >= 6) {
+  if (version == 6)  // Later versions have a trigger.
     database.execute_statement("DELETE FROM send_time_errors WHERE cursor <= ?", last);
+  if (version >= 6) {
     for (const auto& [source, series] : prefixes) write_pruned_prefixes(database, source, series);
   }
   if (version >= 3) {

@@ -40,7 +40,8 @@ struct InboxFilter {
   void advance_past(InboxCursor cursor) { (is_newest_first ? before : after) = cursor; }
 };
 
-/// A query that continues inside `filter.received` takes no longer than one without it.
+/// A query that continues inside `filter.received` takes no longer than one without it. Throws
+/// CorruptDatabaseError instead of returning a damaged message, or omitting or repeating one.
 std::vector<StoredMessage> query_inbox(const Database& database, const InboxFilter& filter);
 /// Returns those of `cursors` that exist, in any order.
 std::vector<StoredMessage> load_messages(const Database& database,

@@ -223,9 +223,52 @@ DROP INDEX interrupted_commands;
 CREATE INDEX interrupted_commands ON commands (updated_at_ms) WHERE valve_outcome IN (5, 17);
 )sql";
 
+inline constexpr int kFirstChecksumVersion = 7;
+
+/// The statement of make_trailer_migration() follows it. A checksum is the `row_checksum()` of its
+/// row's other columns, or NULL. Adding them reads no row, so a damaged page cannot prevent it.
+inline constexpr const char* kMigrationToVersion7 = R"sql(
+-- One row for each message. Its checksum also covers the row of `inbox`. The previous message of
+-- the same source is `previous_distance` cursors earlier. An unknown bound or distance is 0 or NULL.
+ALTER TABLE send_time_errors RENAME TO inbox_details;
+ALTER TABLE inbox_details ADD COLUMN previous_distance INTEGER;
+ALTER TABLE inbox_details ADD COLUMN checksum INTEGER;
+CREATE VIEW send_time_errors AS SELECT cursor, error_ms FROM inbox_details WHERE error_ms != 0;
+
+CREATE TABLE command_checksums (position INTEGER PRIMARY KEY, checksum INTEGER NOT NULL) STRICT;
+ALTER TABLE cursor_ranges ADD COLUMN checksum INTEGER;
+ALTER TABLE ranges ADD COLUMN checksum INTEGER;
+ALTER TABLE settings ADD COLUMN checksum INTEGER;
+
+-- A change through SQL is no damage, so it removes the checksum.
+CREATE TRIGGER inbox_updated AFTER UPDATE ON inbox BEGIN
+  UPDATE inbox_details SET checksum = NULL WHERE cursor = OLD.cursor;
+END;
+CREATE TRIGGER inbox_deleted AFTER DELETE ON inbox BEGIN
+  DELETE FROM inbox_details WHERE cursor = OLD.cursor;
+END;
+CREATE TRIGGER command_updated AFTER UPDATE ON commands BEGIN
+  DELETE FROM command_checksums WHERE position = OLD.position;
+END;
+CREATE TRIGGER command_deleted AFTER DELETE ON commands BEGIN
+  DELETE FROM command_checksums WHERE position = OLD.position;
+END;
+CREATE TRIGGER cursor_range_updated AFTER UPDATE ON cursor_ranges
+WHEN NEW.checksum = OLD.checksum BEGIN
+  UPDATE cursor_ranges SET checksum = NULL WHERE after_cursor = NEW.after_cursor;
+END;
+CREATE TRIGGER range_updated AFTER UPDATE ON ranges WHEN NEW.checksum = OLD.checksum BEGIN
+  UPDATE ranges SET checksum = NULL
+  WHERE source = NEW.source AND stream = NEW.stream AND first_sequence = NEW.first_sequence;
+END;
+CREATE TRIGGER settings_updated AFTER UPDATE ON settings WHEN NEW.checksum = OLD.checksum BEGIN
+  UPDATE settings SET checksum = NULL WHERE controller = NEW.controller;
+END;
+)sql";
+
 /// The script at index N migrates version N to version N + 1.
-inline constexpr std::array kMigrations{kMigrationToVersion1, kMigrationToVersion2,
-                                        kMigrationToVersion3, kMigrationToVersion4,
-                                        kMigrationToVersion5, kMigrationToVersion6};
+inline constexpr std::array kMigrations{
+    kMigrationToVersion1, kMigrationToVersion2, kMigrationToVersion3, kMigrationToVersion4,
+    kMigrationToVersion5, kMigrationToVersion6, kMigrationToVersion7};
 
 }  // namespace fieldmesh

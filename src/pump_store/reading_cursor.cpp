@@ -64,14 +64,20 @@ void append_cursor_range(client::CursorRanges& ranges, const client::CursorRange
 
 void insert_cursor_range(Database& database, const client::CursorRange& range) {
   database.execute_statement("DELETE FROM cursor_ranges WHERE after_cursor >= ?", range.after);
-  database.execute_statement("INSERT INTO cursor_ranges VALUES (?1, ?2, max(?1, ?3))", range.after,
-                             range.offset, range.last_renumbered);
+  database.execute_statement("INSERT INTO cursor_ranges VALUES (?1, ?2, max(?1, ?3), NULL)",
+                             range.after, range.offset, range.last_renumbered);
+  // This also covers the rows of an older schema.
+  database.execute_statement(
+      "UPDATE cursor_ranges SET checksum = row_checksum(after_cursor, cursor_offset, "
+      "last_renumbered_cursor) WHERE checksum IS NULL");
 }
 
 client::CursorRanges load_cursor_ranges(const Database& database) {
+  database.verify_table("cursor_ranges");
   client::CursorRanges ranges;
   for (Query row = database.start_query("SELECT * FROM cursor_ranges ORDER BY after_cursor");
        row.fetch_row();) {
+    row.verify_checksum(3, "cursor_ranges");
     ranges.push_back({row.get_integer<InboxCursor>(0), row.get_integer<std::uint64_t>(1),
                       row.get_integer<InboxCursor>(2)});
   }

@@ -1,8 +1,10 @@
 #include "pump_store/schema.h"
 
 #include "host/file.h"
+#include "pump_store/controller_rows.h"
 #include "pump_store/database_checks.h"
 #include "pump_store/database_files.h"
+#include "pump_store/inbox_checks.h"
 #include "pump_store/range_migration.h"
 
 namespace fieldmesh {
@@ -16,8 +18,11 @@ constexpr int kApplicationId = 0x464D5348;  // "FMSH"
 void migrate_schema(Database& database, int version) {
   if (version == kSchemaVersion) return;
   std::string sql;
-  for (const char* script : std::span(kMigrations).subspan(version)) sql += script;
-  if (version > 0 && version < 6) sql += make_range_migration(database, version);
+  for (int next_version = version + 1; next_version <= kSchemaVersion; ++next_version) {
+    sql += kMigrations.at(next_version - 1);
+    if (next_version == 6 && version > 0) sql += make_range_migration(database, version);
+    if (next_version == kFirstChecksumVersion) sql += make_trailer_migration(database);
+  }
   database.commit_or_defer_script(fmt::format("{} PRAGMA user_version = {}", sql, kSchemaVersion));
 }
 
@@ -81,6 +86,7 @@ Result<Database> open_existing_database(const fs::path& path) {
   check_file_size(database);
   // Reads the pages that the next commit extends. A full check would take minutes on a large file.
   database.query_integer<std::int64_t>("SELECT max(cursor) FROM inbox");
+  if (version >= kFirstChecksumVersion) check_inbox_end(database);
   if (has_rollback_header(database)) try_leave_wal_mode(database);
   if (is_outside_wal_mode(database)) {
     // SQLite ignores a failure to delete the log, and would write the new header only there.
@@ -112,6 +118,17 @@ Result<Database> open_existing_database(const fs::path& path) {
 }
 
 }  // namespace
+
+void emulate_checksum_tables(Database& database, int version) {
+  database.execute_script(fmt::format(
+      "PRAGMA temp_store = MEMORY;"
+      "CREATE TEMP TABLE command_checksums (position INTEGER PRIMARY KEY, checksum);"
+      "CREATE TEMP {}",
+      version < 6 ? "TABLE inbox_details (cursor INTEGER PRIMARY KEY, error_ms, "
+                    "previous_distance, checksum)"
+                  : "VIEW inbox_details AS SELECT *, NULL AS previous_distance, NULL AS checksum "
+                    "FROM main.send_time_errors"));
+}
 
 Result<Database> open_station_database(const fs::path& path) {
   try {

@@ -13,4 +13,8 @@ inline constexpr int kSchemaVersion = kMigrations.size();
 /// older schema. A file that is damaged, foreign or newer is an error and stays unchanged.
 [[nodiscard]] Result<Database> open_station_database(const std::filesystem::path& path);
 
+/// Gives a reading connection to a `version` before kFirstChecksumVersion the tables of checksums,
+/// as temporary objects without any.
+void emulate_checksum_tables(Database& database, int version);
+
 }  // namespace fieldmesh

@@ -5,6 +5,7 @@
 #include "pump/valve_status.h"
 #include "pump_store/clock_runs.h"
 #include "pump_store/database_files.h"
+#include "pump_store/inbox_checks.h"
 #include "pump_store/inbox_pruning.h"
 #include "pump_store/inbox_query.h"
 #include "pump_store/range_table.h"
@@ -14,6 +15,11 @@
 
 namespace fieldmesh {
 namespace {
+
+constexpr const char* kCommandColumns =
+    "destination, stream, sequence, kind, payload, created_at_ms, state, valve_outcome, "
+    "updated_at_ms, request_id";
+constexpr int kCommandChecksumColumn = 10;
 
 bool is_reading(const InboxMessage& message) { return message.kind != MessageKind::kValve; }
 
@@ -28,15 +34,22 @@ bool has_refusable_request(const PumpBatch& batch) {
 }
 
 template <typename... Values>
+Query start_command_query(const Database& database, std::string_view clauses,
+                          const Values&... values) {
+  return database.start_query(
+      fmt::format("SELECT {}, (SELECT checksum FROM command_checksums AS checksums "
+                  "WHERE checksums.position = commands.position) FROM commands {}",
+                  kCommandColumns, clauses),
+      values...);
+}
+
+template <typename... Values>
 std::vector<Command> query_commands(const Database& database, std::string_view clauses,
                                     const Values&... values) {
-  Query row = database.start_query(
-      fmt::format("SELECT destination, stream, sequence, kind, payload, created_at_ms, state, "
-                  "valve_outcome, updated_at_ms, request_id FROM commands {}",
-                  clauses),
-      values...);
+  Query row = start_command_query(database, clauses, values...);
   std::vector<Command> commands;
   while (row.fetch_row()) {
+    row.verify_checksum(kCommandChecksumColumn, "commands");
     commands.push_back({.destination = row.get_integer<NodeId>(0),
                         .id = {row.get_integer<StreamId>(1), row.get_integer<SequenceNumber>(2)},
                         .kind = row.get_integer<MessageKind>(3),
@@ -77,6 +90,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
     try_store_access([&] { next_mark = add_batch_counts(database_, *mark, batch); });
   if (!batch.refilling_ids.empty())
     try_store_access([&] { renumber_reused_cursors(batch.refilling_ids); });
+  const bool includes_range = !is_range_table_damaged_ || !batch.messages.empty();
   std::optional<std::size_t> uncertain_count_before;
   try {
     if (std::ranges::any_of(batch.messages, is_reading)) check_available_space();
@@ -88,58 +102,62 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
     database_.run_transaction([&] {
       // Only a transaction that writes a page shows that the disk has recovered.
       if (has_failed_) rewrite_header();
-      if (pending_range_) insert_cursor_range(database_, *pending_range_);
-      if (!batch.messages.empty()) insert_messages(batch.messages);
-      disk_loss_log_.write_batch(database_, batch, clock_.get_wall_time());
-      write_ranges(database_, batch.ranges);
-      for (const auto& [id, bytes] : batch.controllers) {
-        database_.execute_statement("REPLACE INTO controllers VALUES (?, ?)", id, bytes);
-      }
-
-      record_valve_changes(database_, batch, last_cursor_);
-      for (const Command& command : batch.commands) upsert_command(command);
-      for (const auto& [destination, request_id] : batch.cancels) {
-        if (request_id.empty()) continue;
-        database_.execute_statement("REPLACE INTO cancel_requests VALUES (?, ?)",
-                                    to_bytes(request_id), destination);
-      }
-      for (const auto& [id, reporter] : batch.heard_devices) {
-        if (has_lost_heard_devices_) break;
-        database_.execute_statement("INSERT OR REPLACE INTO heard_devices VALUES (?, ?)", id,
-                                    reporter);
-      }
-      for (const auto& [id, row] : batch.settings) {
-        database_.execute_statement(
-            "REPLACE INTO settings VALUES (?1, ?2, ?3, iif(?4, ?5, NULL), ?6)", id, row.desired,
-            row.reported ? *row.reported : ByteView(), row.reported.has_value(), row.reported_at,
-            row.has_dropped_values);
-      }
-      if (batch.table_version && !has_lost_table_version_) {
-        database_.execute_statement("REPLACE INTO assignment_table (rowid, version) VALUES (1, ?)",
-                                    *batch.table_version);
-      }
-      if (batch.assigned_ids && !has_lost_assigned_ids_) {
-        database_.execute_statement("DELETE FROM borrowed_ids");
-        for (const NodeId id : *batch.assigned_ids)
-          database_.execute_statement("INSERT INTO borrowed_ids VALUES (?)", id);
-      }
+      if (includes_range) write_cursor_range();
+      write_rows(batch);
     });
   } catch (const std::runtime_error& error) {
     commit_error_ = error.what();
     has_failed_ = true;
+    has_failed_on_damage_ = dynamic_cast<const CorruptDatabaseError*>(&error) != nullptr;
     if (uncertain_count_before && uncertain_count_before != database_.get_uncertain_commit_count())
       ++uncertain_batch_count_;
     return false;
   }
-  has_failed_ = false;
+  has_failed_ = has_failed_on_damage_ = false;
   disk_loss_log_.handle_commit();
-  pending_range_.reset();
+  if (includes_range) pending_range_.reset();
   command_mark_ = next_mark;
   has_command_change_ |= !batch.commands.empty();
   for (const ControllerRow& row : batch.controllers)
     has_command_change_ |= written_controller_ids_.insert(row.id).second;
   if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
   return true;
+}
+
+void SqlitePumpStore::write_rows(const PumpBatch& batch) {
+  ControllerRowWriter controllers(database_, batch);
+  if (!batch.messages.empty()) insert_messages(batch.messages, controllers);
+  disk_loss_log_.write_batch(database_, batch, clock_.get_wall_time());
+  write_ranges(database_, batch.ranges);
+  for (const ControllerRow& row : batch.controllers) controllers.write_row(row);
+
+  record_valve_changes(database_, batch, last_cursor_);
+  for (const Command& command : batch.commands) upsert_command(command);
+  for (const auto& [destination, request_id] : batch.cancels) {
+    if (request_id.empty()) continue;
+    database_.execute_statement("REPLACE INTO cancel_requests VALUES (?, ?)", to_bytes(request_id),
+                                destination);
+  }
+  for (const auto& [id, reporter] : batch.heard_devices) {
+    if (has_lost_heard_devices_) break;
+    database_.execute_statement("INSERT OR REPLACE INTO heard_devices VALUES (?, ?)", id, reporter);
+  }
+  for (const auto& [id, row] : batch.settings) {
+    database_.execute_statement(
+        "REPLACE INTO settings VALUES (?1, ?2, ?3, iif(?4, ?5, NULL), ?6, "
+        "row_checksum(?1, ?2, ?3, iif(?4, ?5, NULL), ?6))",
+        id, row.desired, row.reported ? *row.reported : ByteView(), row.reported.has_value(),
+        row.reported_at, row.has_dropped_values);
+  }
+  if (batch.table_version && !has_lost_table_version_) {
+    database_.execute_statement("REPLACE INTO assignment_table (rowid, version) VALUES (1, ?)",
+                                *batch.table_version);
+  }
+  if (batch.assigned_ids && !has_lost_assigned_ids_) {
+    database_.execute_statement("DELETE FROM borrowed_ids");
+    for (const NodeId id : *batch.assigned_ids)
+      database_.execute_statement("INSERT INTO borrowed_ids VALUES (?)", id);
+  }
 }
 
 CommandMark SqlitePumpStore::query_command_mark() {
@@ -153,15 +171,30 @@ void SqlitePumpStore::rewrite_header() {
 }
 
 void SqlitePumpStore::start_cursor_range() {
-  client::CursorRanges ranges;
-  // With a damaged table no reading cursor can be given out, but commands must still work.
-  if (!try_store_access([&] { ranges = load_cursor_ranges(database_); })) return;
-  pending_range_ = choose_cursor_range(ranges, last_cursor_, clock_.get_wall_time());
+  is_range_due_ = true;
+  try_store_access([this] { choose_due_range(); });
   std::ignore = commit_batch({});
+}
+
+void SqlitePumpStore::choose_due_range() {
+  if (!is_range_due_) return;
+  pending_range_ =
+      choose_cursor_range(load_cursor_ranges(database_), last_cursor_, clock_.get_wall_time());
+  is_range_due_ = false;
+}
+
+void SqlitePumpStore::write_cursor_range() try {
+  choose_due_range();
+  if (pending_range_) insert_cursor_range(database_, *pending_range_);
+  is_range_table_damaged_ = false;
+} catch (const CorruptDatabaseError&) {
+  is_range_table_damaged_ = true;
+  throw;
 }
 
 void SqlitePumpStore::renumber_reused_cursors(const std::set<NodeId>& refilling_ids) {
   if (disk_loss_log_.has_known_loss(database_)) return;
+  choose_due_range();
   if (const auto range = choose_renumbering_range(database_, list_cursor_ranges(), refilling_ids,
                                                   last_cursor_, clock_.get_wall_time())) {
     pending_range_ = range;
@@ -199,7 +232,8 @@ void SqlitePumpStore::check_log_size(std::uintmax_t available_bytes) {
       log_bytes / 1'000'000));
 }
 
-void SqlitePumpStore::insert_messages(const std::vector<InboxMessage>& messages) {
+void SqlitePumpStore::insert_messages(const std::vector<InboxMessage>& messages,
+                                      ControllerRowWriter& controllers) {
   const WallTime now = clock_.get_wall_time();
   record_clock_run(database_, messages.front().cursor, now);
   database_.execute_statement(
@@ -211,9 +245,13 @@ void SqlitePumpStore::insert_messages(const std::vector<InboxMessage>& messages)
                                 message.cursor, message.source, message.id.stream,
                                 message.id.sequence, message.kind, now, message.payload,
                                 to_column_time(message.sent_at));
-    if (message.sent_error.count() == 0) continue;
-    database_.execute_statement("REPLACE INTO send_time_errors VALUES (?, ?)", message.cursor,
-                                message.sent_error.count());
+    const std::uint64_t previous = to_underlying(controllers.record_message(message));
+    database_.execute_statement(
+        "REPLACE INTO inbox_details VALUES "
+        "(?1, ?9, ?10, row_checksum(?1, ?2, ?3, ?4, ?5, ?6, ?7, nullif(?8, 0), ?9, ?10))",
+        message.cursor, message.source, message.id.stream, message.id.sequence, message.kind,
+        message.payload, now, to_column_time(message.sent_at), message.sent_error.count(),
+        previous == 0 ? 0 : to_underlying(message.cursor) - previous);
   }
 }
 
@@ -224,16 +262,15 @@ void SqlitePumpStore::upsert_command(const Command& command) {
       command.destination, command.id.stream, command.id.sequence, command.kind, command.payload,
       command.created_at, command.state, command.valve_outcome, command.updated_at,
       to_bytes(command.request_id));
+  database_.execute_statement(
+      fmt::format("REPLACE INTO command_checksums SELECT position, row_checksum({}) FROM commands "
+                  "WHERE destination = ? AND stream = ? AND sequence = ?",
+                  kCommandColumns),
+      command.destination, command.id.stream, command.id.sequence);
 }
 
 std::vector<ControllerRow> SqlitePumpStore::load_controllers() const {
-  std::vector<ControllerRow> rows;
-  Query query = database_.start_query("SELECT id, state FROM controllers ORDER BY id");
-  while (query.fetch_row()) {
-    const ByteView state = query.get_blob(1);
-    rows.push_back({query.get_integer<NodeId>(0), {state.begin(), state.end()}});
-  }
-  return rows;
+  return load_controller_rows(database_);
 }
 
 HeardDeviceMap SqlitePumpStore::load_heard_devices() const {
@@ -248,16 +285,14 @@ HeardDeviceMap SqlitePumpStore::load_heard_devices() const {
 
 std::map<NodeId, SettingsRow> SqlitePumpStore::load_settings() const {
   std::map<NodeId, SettingsRow> rows;
-  Query query = database_.start_query(
-      "SELECT controller, desired, reported, reported_at_ms, reported_at_ms NOT NULL, "
-      "has_dropped_values FROM "
-      "settings");
+  Query query = database_.start_query("SELECT * FROM settings");
   while (query.fetch_row()) {
+    query.verify_checksum(5, "settings");
     SettingsRow& row = rows[query.get_integer<NodeId>(0)];
     const ByteView desired = query.get_blob(1);
     row.desired.assign(desired.begin(), desired.end());
-    row.has_dropped_values = query.get_integer<bool>(5);
-    if (!query.get_integer<bool>(4)) continue;
+    row.has_dropped_values = query.get_integer<bool>(4);
+    if (query.is_null(3)) continue;
     const ByteView reported = query.get_blob(2);
     row.reported.emplace(reported.begin(), reported.end());
     row.reported_at = query.get_time(3);
@@ -287,15 +322,17 @@ std::vector<Command> SqlitePumpStore::load_queued_commands() const {
   return select_commands(database_, "WHERE state = ? ORDER BY position", MessageState::kQueued);
 }
 
+void SqlitePumpStore::verify_commands() const {
+  for (Query row = start_command_query(database_, ""); row.fetch_row();)
+    row.verify_checksum(kCommandChecksumColumn, "commands");
+}
+
 std::vector<ReadingRange> SqlitePumpStore::load_ranges(NodeId source) const {
   return fieldmesh::load_ranges(database_, source);
 }
 
 std::optional<ControllerRow> SqlitePumpStore::find_controller(NodeId id) const {
-  Query query = database_.start_query("SELECT state FROM controllers WHERE id = ?", id);
-  if (!query.fetch_row()) return std::nullopt;
-  const ByteView state = query.get_blob(0);
-  return ControllerRow{id, {state.begin(), state.end()}};
+  return find_controller_row(database_, id);
 }
 
 std::optional<Command> SqlitePumpStore::find_command(NodeId destination, MessageId id) const {
@@ -354,6 +391,7 @@ std::size_t SqlitePumpStore::prune_commands(const CommandPage& page) {
 Result<std::size_t> SqlitePumpStore::prune_inbox(InboxCursor last, std::uint32_t max_count) {
   std::size_t deleted_count = 0;
   try {
+    check_inbox_start(database_);
     // On a full disk, the migration of an older schema needs the pages that this frees.
     database_.run_before_deferred_script([&] {
       deleted_count = delete_oldest_messages(database_, std::min(last, last_cursor_), max_count);

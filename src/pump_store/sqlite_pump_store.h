@@ -6,6 +6,7 @@
 #include "pump/pump_store.h"
 #include "pump_store/command_mark.h"
 #include "pump_store/command_pruning.h"
+#include "pump_store/controller_rows.h"
 #include "pump_store/disk_loss_log.h"
 #include "pump_store/reading_cursor.h"
 #include "pump_store/stored_coverage.h"
@@ -51,11 +52,11 @@ class SqlitePumpStore final : public PumpStore {
   /// Returns the number that delete_commands() has deleted.
   std::size_t prune_commands(const CommandPage& page);
 
-  /// Call it once, before the first message: another database may have used the next cursors. If
-  /// the disk refuses the new range, it is part of the next successful commit.
+  /// Call it once, before the first message: another database may have used the next cursors. Until
+  /// the disk accepts the new range, each batch with messages tries again, and fails with it.
   void start_cursor_range();
   /// Whether this boot has committed its range, and a controller's row.
-  bool has_cursor_range() const { return !pending_range_; }
+  bool has_cursor_range() const { return !is_range_due_ && !pending_range_; }
   bool has_written_controllers() const { return !written_controller_ids_.empty(); }
   /// Counts the rows only at first, and after a failure.
   CommandMark query_command_mark();
@@ -79,7 +80,12 @@ class SqlitePumpStore final : public PumpStore {
   /// True if load_heard_devices() has met a damaged page. The table is then no longer written.
   bool has_lost_heard_devices() const { return has_lost_heard_devices_; }
 
-  std::optional<std::string> find_damage() const override { return database_.find_damage(); }
+  bool has_failed_on_damage() const override { return has_failed_on_damage_; }
+  /// Set once any access has found damage.
+  std::optional<std::string> find_damage() const { return database_.find_damage(); }
+
+  /// Reads every command, and throws CorruptDatabaseError if one is damaged.
+  void verify_commands() const;
 
   /// Returns the command with this Command::request_id, or nullopt if that is empty or unknown.
   std::optional<Command> find_request(std::string_view request_id) const;
@@ -94,7 +100,10 @@ class SqlitePumpStore final : public PumpStore {
   void renumber_reused_cursors(const std::set<NodeId>& refilling_ids);
   void check_available_space();
   void check_log_size(std::uintmax_t available_bytes);
-  void insert_messages(const std::vector<InboxMessage>& messages);
+  void choose_due_range();
+  void write_cursor_range();
+  void write_rows(const PumpBatch& batch);
+  void insert_messages(const std::vector<InboxMessage>& messages, ControllerRowWriter& controllers);
   void upsert_command(const Command& command);
 
   Database database_;
@@ -102,6 +111,10 @@ class SqlitePumpStore final : public PumpStore {
   std::uintmax_t reserved_bytes_;
   InboxCursor last_cursor_;
   DiskLossLog disk_loss_log_{clock_.get_wall_time(), last_cursor_};
+  /// The earlier ranges were unreadable, so this boot has yet to choose its own.
+  bool is_range_due_ = false;
+  /// Batches without messages then leave the range out.
+  bool is_range_table_damaged_ = false;
   /// The range of this boot, until it is committed.
   std::optional<client::CursorRange> pending_range_;
   bool has_command_change_ = true;
@@ -110,6 +123,7 @@ class SqlitePumpStore final : public PumpStore {
   std::set<NodeId> written_controller_ids_;
   std::string commit_error_;
   bool has_failed_ = false;
+  bool has_failed_on_damage_ = false;
   std::size_t uncertain_batch_count_ = 0;
   mutable bool has_lost_heard_devices_ = false;
   mutable bool has_lost_assigned_ids_ = false;

@@ -1,6 +1,7 @@
 #include "pump_store/stored_coverage.h"
 
 #include "pump/controller_record.h"
+#include "pump_store/controller_rows.h"
 #include "pump_store/range_table.h"
 
 namespace fieldmesh {
@@ -29,15 +30,10 @@ void append_split_interval(CoverageInterval interval, const PrunedPrefixes& pref
 }  // namespace
 
 std::vector<StoredInterval> load_coverage(const Database& database, NodeId source) {
-  // While this query has a row, the others read the same snapshot.
-  Query record =
-      database.start_query("SELECT (SELECT state FROM controllers WHERE id = ?)", source);
-  record.fetch_row();
+  const ReadSnapshot snapshot(database);
   std::vector<ReadingRange> ranges = load_ranges(database, source);
-  if (const ByteView bytes = record.get_blob(0); !bytes.empty()) {
-    const ControllerRow row{source, {bytes.begin(), bytes.end()}};
-    apply_open_range(parse_controller_row(row).readings.open_range, ranges);
-  }
+  if (const auto row = find_controller_row(database, source))
+    apply_open_range(parse_controller_row(*row).readings.open_range, ranges);
   const PrunedPrefixes prefixes = load_pruned_prefixes(database, source);
   std::vector<StoredInterval> intervals;
   for (const CoverageInterval& interval : compute_coverage(ranges))

@@ -4,6 +4,8 @@
 
 #include "host/file.h"
 #include "pump_store/database_checks.h"
+#include "pump_store/inbox_checks.h"
+#include "pump_store/row_verification.h"
 #include "station/service_error.h"
 
 namespace fieldmesh::station {
@@ -85,6 +87,7 @@ void copy_station_database(const std::filesystem::path& source, const std::files
                            const CopyProgress& report_progress) {
   check_log_origin(Database(source, Database::Access::kReadOnly));
   check_file_size(Database(source, Database::Access::kReadOnly));
+  check_inbox_start(Database(source, Database::Access::kReadOnly));
   unwrap_result(write_file_atomically(target, "", {.mode = kSecretFileMode}));
   Database database(target, Database::Access::kReadWrite);
   database.execute_script(
@@ -127,6 +130,7 @@ void verify_station_database(const std::filesystem::path& path,
     throw CorruptDatabaseError(
         fmt::format("{} has {} messages, expected {}", path.native(), count, expected_count));
   }
+  verify_row_checksums(std::move(database));
 }
 
 }  // namespace fieldmesh::station

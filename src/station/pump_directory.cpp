@@ -67,8 +67,10 @@ Result<client::BootHistory> PumpDirectory::read_boots() const {
 
 Database PumpDirectory::open_database() const {
   Database database = open_read_only(get_database_path());
-  if (const int version = database.query_integer<int>("PRAGMA user_version");
-      version != kSchemaVersion) {
+  const int version = database.query_integer<int>("PRAGMA user_version");
+  if (version == 6) {
+    emulate_checksum_tables(database, version);
+  } else if (version != kSchemaVersion) {
     throw DatabaseError(
         fmt::format("{} has schema version {}, expected {}; fieldmeshd migrates an older database "
                     "when it starts",
@@ -80,11 +82,9 @@ Database PumpDirectory::open_database() const {
 Database PumpDirectory::open_readings() const {
   Database database = open_read_only(get_database_path());
   const int version = database.query_integer<int>("PRAGMA user_version");
-  if (version < 1 || version >= kSchemaVersion) return open_database();
+  if (version < 1 || version >= 6) return open_database();
   // Temporary objects take precedence over those in the file, which stays unchanged.
-  database.execute_script(
-      "PRAGMA temp_store = MEMORY;"
-      "CREATE TEMP TABLE send_time_errors (cursor INTEGER PRIMARY KEY, error_ms)");
+  emulate_checksum_tables(database, version);
   if (version >= 3) return database;
   database.execute_script(
       "CREATE TEMP TABLE cursor_ranges (after_cursor, cursor_offset);"

@@ -67,7 +67,9 @@ def test_backup_of_a_read_only_disk_after_a_crash(local_mesh, station, tmp_path,
     run_or_skip(*read_only, "true")
     local_mesh.stop_node(PUMP, signal.SIGTERM)
     path = station.directory / "station.db"
-    unlogged_offset = find_root_offset(path, "move_history")
+    # Its page follows those of the schema, without which SQLite reads nothing.
+    station.execute_sql("station.db", "INSERT INTO move_history VALUES (0, zeroblob(5000))")
+    unlogged_offset = path.stat().st_size - PAGE_BYTES
     local_mesh.start_nodes(PUMP)
     station.deliver_readings(*(b"%0200d" % index for index in range(100)))
     local_mesh.stop_node(PUMP)

@@ -411,7 +411,7 @@ def test_export_of_a_version_3_database_keeps_its_cursor_ranges(local_mesh, stat
     local_mesh.stop_node(PUMP, signal.SIGTERM)
     station.execute_sql(
         "station.db",
-        "REPLACE INTO cursor_ranges VALUES (0, 1000000, 0);"
+        "REPLACE INTO cursor_ranges VALUES (0, 1000000, 0, NULL);"
         "DROP TABLE assignment_table; PRAGMA user_version = 3",
     )
     rows = parse_csv(station.run_command("export").stdout)

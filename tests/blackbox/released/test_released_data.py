@@ -1,4 +1,4 @@
-"""Everything that the programs of the releases ea10695, 2455fc9 and 4c7dd4c stored opens whole."""
+"""Everything that the programs of each release stored opens whole."""
 
 import json
 import sqlite3
@@ -17,7 +17,7 @@ STORED_EPOCH = len(released_data.REVOKED_IDS) + 1
 RELEASES_WITHOUT_RESERVE = ["ea10695", "2455fc9"]
 
 
-@pytest.fixture(params=["ea10695", "2455fc9", "4c7dd4c"])
+@pytest.fixture(params=["ea10695", "2455fc9", "4c7dd4c", "ff148ba6"])
 def release(request):
     return request.param
 

@@ -85,7 +85,7 @@ def test_restored_database_is_remembered_after_a_failed_start(local_mesh, statio
 
 def test_renumbered_cursor_is_refused_as_before(station):
     station.insert_old_readings(10)
-    station.execute_sql("station.db", "INSERT INTO cursor_ranges VALUES (2, 1000000, 8)")
+    station.execute_sql("station.db", "INSERT INTO cursor_ranges VALUES (2, 1000000, 8, NULL)")
     station.start_server()
     assert station.get_json("readings?before=8", 400)["error"]["code"] == "cursor_unknown"
     assert len(station.get_reading_texts("before=9")) == 2
@@ -126,7 +126,7 @@ def test_inbox_converts_more_ranges_than_one_reply_holds(station, run_on_node):
     station.insert_old_readings(count)
     station.execute_sql(
         "station.db",
-        "INSERT INTO cursor_ranges SELECT cursor - 1, 1e14 + cursor * 1000, 0 FROM inbox",
+        "INSERT INTO cursor_ranges SELECT cursor - 1, 1e14 + cursor * 1000, 0, NULL FROM inbox",
     )
     expected = [row[0] for row in parse_csv(station.run_command("export").stdout)]
     lines = run_on_node(PUMP, "inbox", "--after", expected[-3]).stdout.splitlines()
