@@ -86,11 +86,18 @@ Result<> run_inbox(const InboxOptions& options, Output& output) {
                                  .limit = options.limit,
                                  .follow = options.follow,
                                  .peek = options.last_count.has_value()};
+  // The node takes the cursor 0 for a new reader, but a lost disk also translates `--after` to it.
+  const bool is_resumed = boot && options.after > 0;
+  std::uint64_t missing_count = 0;
   const auto print_item = [&](const client::InboxItem& item) {
+    if (is_resumed) missing_count += item.skipped_count;
+    if (missing_count > 0) return connection.disconnect();
     // Without a cursor, the listing starts at the oldest message that a pump has not pruned.
     const std::uint64_t cursor = to_underlying(to_reading_cursor(ranges, item.message.cursor));
-    if (greeting.role != Role::kPump || to_underlying(item.message.cursor) > item.skipped_count + 1)
+    if (greeting.role != Role::kPump || options.after > 0 ||
+        to_underlying(item.message.cursor) > item.skipped_count + 1) {
       warn_of_missing_messages(item.skipped_count, cursor);
+    }
     client::Json json = item;
     json.erase("time_us");  // The time of this read could be mistaken for the receive time.
     json["cursor"] = cursor;
@@ -103,6 +110,12 @@ Result<> run_inbox(const InboxOptions& options, Output& output) {
   const auto result =
       connection.call_method<client::InboxResult>(&NodeClient::read_inbox, query, print_item);
   if (!std::cout) return make_failure("cannot write to standard output");
+  if (missing_count > 0) {
+    return make_failure(
+        "the inbox no longer has the first {} message(s) after --after; to continue without them, "
+        "omit --boot",
+        missing_count);
+  }
   FIELDMESH_TRY(result);
   const InboxCursor next{to_underlying(result->cursor) + 1};
   warn_of_missing_messages(result->skipped_count, to_underlying(to_reading_cursor(ranges, next)));

@@ -2,21 +2,30 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/storage/crc32.h"
 #include "host/json_document.h"
+#include "host/text.h"
 #include "pump_store/reading_cursor.h"
 #include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::daemon {
 namespace {
 
-constexpr DocumentFormat kCursorRangeFormat{"fieldmesh-cursor-ranges", 1};
+constexpr DocumentFormat kCursorRangeFormat{"fieldmesh-cursor-ranges", 2};
 /// Fits in one line of the local socket.
 constexpr std::size_t kRangePageSize = 2048;
 /// The file can grow by about 100 ranges on a full disk.
 constexpr std::size_t kSpareRangeBytes = 4096;
 
+std::uint32_t compute_range_checksum(const client::CursorRanges& ranges) {
+  return compute_crc32(to_bytes(client::encode_cursor_ranges(ranges).dump()));
+}
+
 client::CursorRanges parse_cursor_ranges(nlohmann::ordered_json& document) {
-  return client::decode_cursor_ranges(document);
+  client::CursorRanges ranges = client::decode_cursor_ranges(document);
+  if (document.at("version") != 1 && document.at("checksum") != compute_range_checksum(ranges))
+    throw std::runtime_error("the checksum of the ranges is wrong");
+  return ranges;
 }
 
 }  // namespace
@@ -55,6 +64,7 @@ void CursorRangeFile::retry_save(Instant now) {
 void CursorRangeFile::save_ranges() {
   client::Json document = create_document(kCursorRangeFormat);
   document.update(client::encode_cursor_ranges(ranges_));
+  document["checksum"] = compute_range_checksum(ranges_);
   const std::string text = document.dump() + '\n';
   const Result<> result = write_file_with_spare(path_, text, text.size() + kSpareRangeBytes);
   if (!result && !is_save_due_) spdlog::warn("{}", result.error().message);

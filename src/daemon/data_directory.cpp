@@ -18,7 +18,7 @@ using client::Json;
 /// an older daemon refuses to start instead of running without the records that it cannot read.
 constexpr DocumentFormat kManifestFormat{"fieldmesh-node", 5};
 constexpr std::size_t kMaxBootCount = 256;
-constexpr std::size_t kMaxManifestBytes = 768 + 88 * kMaxBootCount;
+constexpr std::size_t kMaxManifestBytes = 768 + 120 * kMaxBootCount;
 constexpr auto kSaveRetryInterval = 1s;
 constexpr auto kAnchorLifetime = 60s;
 constexpr auto kFileTimeResolution = 2s;

@@ -5,13 +5,13 @@ namespace {
 
 class InboxStream final : public Stream {
  public:
-  /// With `resumed_after`, the stream fails instead of skipping a message after that cursor.
+  /// If `is_resumed`, the stream fails instead of skipping a message.
   /// `is_verified` if `after` is known to be a cursor of the present inbox.
-  InboxStream(NodeRole& role, InboxCursor after, std::optional<InboxCursor> resumed_after,
-              std::uint64_t limit, bool follow, bool peek, bool is_verified)
+  InboxStream(NodeRole& role, InboxCursor after, bool is_resumed, std::uint64_t limit, bool follow,
+              bool peek, bool is_verified)
       : role_(role),
         cursor_(after),
-        resumed_after_(resumed_after),
+        is_resumed_(is_resumed),
         remaining_count_(limit),
         follow_(follow),
         peek_(peek),
@@ -25,7 +25,7 @@ class InboxStream final : public Stream {
     const std::uint64_t last_skipped =
         message ? to_underlying(message->cursor) - 1 : find_last_lost_cursor();
     skipped_count_ = last_skipped - to_underlying(cursor_);
-    if (skipped_count_ > 0 && resumed_after_ && InboxCursor{last_skipped} > *resumed_after_) {
+    if (skipped_count_ > 0 && is_resumed_) {
       throw RequestFailure("messages_missing",
                            fmt::format("the inbox no longer has cursors {} to {}; to continue "
                                        "without them, repeat the request without boot",
@@ -63,7 +63,7 @@ class InboxStream final : public Stream {
 
   NodeRole& role_;
   InboxCursor cursor_;
-  std::optional<InboxCursor> resumed_after_;
+  bool is_resumed_;
   std::uint64_t remaining_count_;
   /// The cursors after `cursor_` that the last read_item() has found missing.
   std::uint64_t skipped_count_ = 0;
@@ -101,7 +101,7 @@ std::unique_ptr<Stream> open_inbox_stream(NodeHost& host, Request& request) {
   request.reject_unknown_fields();
 
   // Cursor 0 asks for the oldest message that the inbox still has.
-  const auto resumed_after = boot && after > InboxCursor{} ? std::optional(after) : std::nullopt;
+  const bool is_resumed = boot && after > InboxCursor{};
   if (boot) after = find_shared_cursor(host.get_boots(), *boot, after);
   if (const InboxCursor last = host.get_node().get_status().last_inbox_cursor; after > last) {
     throw RequestFailure("cursor_ahead",
@@ -109,7 +109,7 @@ std::unique_ptr<Stream> open_inbox_stream(NodeHost& host, Request& request) {
                                      "directory was replaced or restored, read from cursor 0",
                                      to_underlying(after), to_underlying(last)));
   }
-  return std::make_unique<InboxStream>(host.get_role(), after, resumed_after, limit, follow, peek,
+  return std::make_unique<InboxStream>(host.get_role(), after, is_resumed, limit, follow, peek,
                                        boot || after <= request.get_read_cursor());
 }
 

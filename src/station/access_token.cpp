@@ -12,6 +12,14 @@ namespace {
 constexpr std::size_t kMinTokenBytes = 16;
 constexpr std::size_t kMaxTokenBytes = 1024;
 
+/// A damaged file often has bytes that anyone can guess: zeros, or another repeated value.
+bool is_damaged_token(std::string_view text) {
+  constexpr std::string_view kErasedBytes = "\xFF\xFF";
+  return std::ranges::any_of(text, [](unsigned char byte) { return std::iscntrl(byte) != 0; }) ||
+         text.find(kErasedBytes) != std::string_view::npos ||
+         text.find_first_not_of(text.front()) == std::string_view::npos;
+}
+
 }  // namespace
 
 AccessToken::AccessToken(std::filesystem::path path) : path_(std::move(path)) { reload_text(); }
@@ -22,6 +30,12 @@ std::string AccessToken::load_text() const {
   if (text.size() < kMinTokenBytes) {
     throw ServiceError(kBadRequest, "{} has fewer than {} characters; delete it to get a new token",
                        path_.native(), kMinTokenBytes);
+  }
+  if (is_damaged_token(text)) {
+    throw ServiceError(kBadRequest,
+                       "{} is damaged: it has control characters or only one repeated character; "
+                       "delete it to get a new token",
+                       path_.native());
   }
   return text;
 }

@@ -138,6 +138,11 @@ void HttpConnection::send_response(HttpResponse response) {
     message_.chunked(true);
   }
   if (is_head_) response_ = {};
+  // Without chunks, only a reset tells an HTTP/1.0 client that the body is incomplete. The option
+  // is set in advance, because the kernel closes the socket if the process ends.
+  ErrorCode ignored;
+  if (response_.read_chunk && !message_.chunked())
+    socket_.set_option(Socket::linger(true, 0), ignored);
   set_body_buffer(/*is_last=*/!response_.read_chunk);
   write_response();
 }
@@ -158,6 +163,7 @@ void HttpConnection::write_response() {
     if (error) return close_socket();
     if (!serializer_.is_done()) return write_response();
     response_ = {};
+    socket_.set_option(Socket::linger(false, 0), error);
     socket_.shutdown(Socket::shutdown_send, error);
     discard_input();
   };
@@ -194,9 +200,6 @@ void HttpConnection::discard_input() {
 void HttpConnection::close_socket() {
   state_ = State::kClosed;
   ErrorCode ignored;
-  // Without chunks, only a reset tells an HTTP/1.0 client that the body is incomplete.
-  if (response_.read_chunk && !message_.chunked())
-    socket_.set_option(Socket::linger(true, 0), ignored);
   socket_.close(ignored);
   response_.read_chunk = nullptr;
 }

@@ -221,13 +221,14 @@ void MqttSession::record_progress() {
   if (unsubscribe_packet_ && client_.is_acknowledged(*unsubscribe_packet_))
     unsubscribe_packet_.reset();
   for (; !sent_events_.empty(); sent_events_.pop_front()) {
-    const auto& [cursor, change_serial, packet] = sent_events_.front();
+    const auto& [cursor, change_serial, packet, probe, sent_at] = sent_events_.front();
     if (packet && !client_.is_acknowledged(*packet)) break;
     if (packet) event_refusal_.reset();
     if (const auto refusal = packet ? client_.find_refusal(*packet) : std::nullopt) {
       handle_event_refusal(*refusal);
       break;
     }
+    if (probe) acceptance_.record_acceptance(*probe, get_steady_time() - sent_at);
     progress_.record_acknowledgement(cursor, change_serial);
   }
   // A broker need not state its limit on payloads.
@@ -249,6 +250,7 @@ void MqttSession::handle_event_refusal(const std::string& reason) {
   event_refusal_ = reason + "; readings and valve events wait, but commands run";
   events_.clear();
   sent_events_.clear();
+  acceptance_ = {};
   loaded_cursor_ = progress_.get_position().acknowledged_cursor;
   loaded_change_serial_ = progress_.get_position().acknowledged_change_serial;
   poll_time_ = get_steady_time() + kRetryInterval;
@@ -347,12 +349,12 @@ void MqttSession::publish_queued_messages() {
   }
 }
 
-// An event that is likely to be refused waits for those before it, and none overtakes it.
+// No event overtakes one that may be refused. An oversized one waits for those before it.
 bool MqttSession::can_publish_event() const {
   if (events_.empty()) return false;
   const std::optional<MqttMessage>& message = events_.front().message;
   return sent_events_.empty() ||
-         (!event_refusal_ && (!message || client_.fits_packet_limit(*message)));
+         (!sent_events_.back().probe && (!message || client_.fits_packet_limit(*message)));
 }
 
 void MqttSession::publish_next_event() {
@@ -360,7 +362,12 @@ void MqttSession::publish_next_event() {
   if (message && !client_.fits_packet_limit(*message))
     return handle_event_refusal(client_.describe_excess_size(*message));
   SentEvent& sent = sent_events_.emplace_back(SentEvent{cursor, change_serial});
-  if (message) sent.packet = client_.publish_message(*message, /*is_optional=*/true);
+  if (message) {
+    AcceptanceTracker::Publication publication{message->topic, message->payload.size()};
+    if (acceptance_.may_be_refused(publication)) sent.probe = std::move(publication);
+    sent.sent_at = get_steady_time();
+    sent.packet = client_.publish_message(*message, /*is_optional=*/true);
+  }
   events_.pop_front();
 }
 

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "pump_store/inbox_query.h"
+#include "station/acceptance_tracker.h"
 #include "station/mqtt_command.h"
 #include "station/publish_progress.h"
 #include "station/pump_client.h"
@@ -38,6 +39,9 @@ class MqttSession {
     InboxCursor cursor;
     std::uint64_t change_serial;
     std::optional<PacketId> packet;
+    /// Set if the broker may refuse it. No event follows it before the answer.
+    std::optional<AcceptanceTracker::Publication> probe;
+    SteadyTime sent_at;
   };
   struct SentResponse {
     MqttMessage message;
@@ -92,7 +96,7 @@ class MqttSession {
   std::optional<AlarmSnapshot> published_alarms_;
   std::optional<PacketId> alarm_packet_;
   std::optional<std::string> error_;
-  /// Set until the broker accepts the next event, which is sent alone.
+  /// Set until the broker accepts the next event.
   std::optional<std::string> event_refusal_;
   std::optional<std::string> state_refusal_;
   /// Set until the broker accepts another response.
@@ -103,6 +107,7 @@ class MqttSession {
   std::uint64_t loaded_change_serial_ = 0;
   std::deque<Event> events_;
   std::deque<SentEvent> sent_events_;
+  AcceptanceTracker acceptance_;
   std::deque<MqttCommand> commands_;
   /// Valid while a group runs, which it does on a thread of its own.
   std::future<MqttMessage> group_response_;

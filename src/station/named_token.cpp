@@ -39,6 +39,14 @@ std::string format_named_token(const std::string& name, std::string_view base_to
   return fmt::format("{}.{}", name, derive_token_text("named-token", base_token, salt));
 }
 
+/// Ties a record to the base token. From version 2 on it also covers the blocks, so damage cannot
+/// change a token's scope.
+std::string compute_record_check(const Json& record, std::string_view base_token) {
+  std::string input = record.at("salt");
+  if (record.at("version") != 1) input += serialize_json(record.at("blocks"));
+  return derive_token_text("token-check", base_token, input);
+}
+
 }  // namespace
 
 std::string NamedTokens::create_token(const TokenHolder& holder,
@@ -49,10 +57,8 @@ std::string NamedTokens::create_token(const TokenHolder& holder,
   if (!load_record(holder.name, base_token).is_null())
     throw ServiceError(kBadRequest, "the token {} exists; revoke it first", holder.name);
   const std::string salt = generate_random_text();
-  const Json record{{"version", 1},
-                    {"salt", salt},
-                    {"check", derive_token_text("token-check", base_token, salt)},
-                    {"blocks", holder.blocks}};
+  Json record{{"version", 2}, {"salt", salt}, {"blocks", holder.blocks}};
+  record["check"] = compute_record_check(record, base_token);
   unwrap_result(write_file_atomically(get_record_path(holder.name), serialize_json(record),
                                       {.mode = kSecretFileMode}));
   adopt_directory_owner(get_record_path(holder.name));
@@ -94,10 +100,11 @@ Json NamedTokens::load_record(const std::string& name, std::string_view base_tok
   if (!is_valid_token_name(name)) return nullptr;
   Json record = Json::parse(read_file(get_record_path(name)).value_or(""), nullptr,
                             /*allow_exceptions=*/false);
-  const bool is_valid = record.is_object() && record["version"] == 1 &&
-                        record["salt"].is_string() && record["blocks"].is_array() &&
-                        record["check"] == derive_token_text("token-check", base_token,
-                                                             record["salt"].get<std::string>());
+  if (!record.is_object() || !record["version"].is_number_integer()) return nullptr;
+  const std::int64_t version = record["version"];
+  const bool is_valid = (version == 1 || version == 2) && record["salt"].is_string() &&
+                        record["blocks"].is_array() &&
+                        record["check"] == compute_record_check(record, base_token);
   return is_valid ? record : Json();
 }
 

@@ -7,7 +7,7 @@
 namespace fieldmesh::station {
 namespace {
 
-constexpr int kStateVersion = 3;
+constexpr int kStateVersion = 4;
 
 /// Rewrites every page, because after a failed fsync a page can be in the cache and not on disk.
 constexpr const char* kSchema = R"sql(
@@ -17,7 +17,8 @@ CREATE TABLE publish_position (
   cursor                     INTEGER NOT NULL,
   acknowledged_cursor        INTEGER NOT NULL,
   connection                 INTEGER NOT NULL,
-  acknowledged_change_serial INTEGER NOT NULL
+  acknowledged_change_serial INTEGER NOT NULL,
+  checksum                   INTEGER NOT NULL
 ) STRICT;
 )sql";
 
@@ -47,11 +48,12 @@ ServiceState::ServiceState(const PumpDirectory& directory)
 PublishPosition ServiceState::load_publish_position() const {
   const int version = database_.query_integer<int>("PRAGMA user_version");
   if (version == 0) return {};
-  // The last 0 is for version 2, which lacks the last column.
+  // Version 2 lacks the serial, which reads as 0, and version 3 the checksum.
   Query row =
       database_.start_query(version == 1 ? "SELECT boot, cursor, cursor, 0, 0 FROM publish_position"
-                                         : "SELECT *, 0 FROM publish_position");
+                                         : "SELECT *, NULL FROM publish_position");
   if (!row.fetch_row()) return {};
+  row.verify_checksum(5, "publish_position");
   return {row.get_integer<client::BootId>(0), row.get_integer<InboxCursor>(1),
           row.get_integer<InboxCursor>(2), row.get_integer<ConnectionId>(3),
           row.get_integer<std::uint64_t>(4)};
@@ -71,9 +73,11 @@ void ServiceState::save_publish_position(const PublishPosition& position) {
 void ServiceState::write_publish_position(const PublishPosition& position) {
   database_.run_transaction([&] {
     database_.execute_script(fmt::format("{} PRAGMA user_version = {}", kSchema, kStateVersion));
-    database_.execute_statement("INSERT INTO publish_position VALUES (?, ?, ?, ?, ?)",
-                                position.boot, position.cursor, position.acknowledged_cursor,
-                                position.connection, position.acknowledged_change_serial);
+    database_.execute_statement(
+        "INSERT INTO publish_position VALUES (?1, ?2, ?3, ?4, ?5, row_checksum(?1, ?2, ?3, ?4, "
+        "?5))",
+        position.boot, position.cursor, position.acknowledged_cursor, position.connection,
+        position.acknowledged_change_serial);
   });
 }
 

@@ -4,9 +4,37 @@
 #include <iostream>
 
 #include "cli/node_connection.h"
+#include "host/site_list.h"
 #include "station/node_files_copy.h"
 
 namespace fieldmesh::station {
+namespace {
+
+/// Returns 0 for a list without one. An unreadable list is an error, because it may be the newest.
+std::uint64_t read_site_revision(const std::filesystem::path& path) {
+  const auto revision = load_document(
+      path, kSiteListFormat, +[](nlohmann::ordered_json& document) {
+        return document.value("revision", std::uint64_t{0});
+      });
+  if (revision) return *revision;
+  throw ServiceError(kBadRequest, "{}; pass --sites", revision.error().message);
+}
+
+/// A copy renews the modification time, which therefore only orders lists without a revision.
+PumpDirectory find_newest_site_list(std::span<const PumpDirectory> directories) {
+  if (directories.size() == 1) return directories.front();
+  std::vector<std::tuple<bool, std::uint64_t, bool, std::filesystem::file_time_type>> ranks;
+  for (const PumpDirectory& directory : directories) {
+    const std::filesystem::path path = find_site_list_for_export(directory);
+    std::error_code error;
+    const auto written_at = std::filesystem::last_write_time(path, error);
+    ranks.emplace_back(!error, error ? 0 : read_site_revision(path),
+                       path == directory.get_site_list_path(), written_at);
+  }
+  return directories[std::ranges::max_element(ranks) - ranks.begin()];
+}
+
+}  // namespace
 
 void set_throwing_action(CLI::App& command, std::function<void(Output&)> action) {
   set_action(command, [action = std::move(action)](Output& output) -> Result<> {
@@ -71,12 +99,8 @@ void add_query_option(CLI::App& command, QueryParameters& parameters, const std:
 
 std::shared_ptr<const SiteIndex> load_sites(const std::optional<std::string>& option_path,
                                             std::span<const PumpDirectory> directories) {
-  const PumpDirectory directory = std::ranges::max(directories, {}, [](const auto& candidate) {
-    const std::filesystem::path path = find_site_list_for_export(candidate);
-    std::error_code error;
-    const auto written_at = std::filesystem::last_write_time(path, error);
-    return std::tuple(!error, path == candidate.get_site_list_path(), written_at);
-  });
+  const PumpDirectory directory =
+      option_path ? directories.front() : find_newest_site_list(directories);
   const std::string path = option_path.value_or(find_default_site_list(directory));
   const auto [sites, error] = SiteListCache(path, directory).get_snapshot();
   if (error && (option_path || std::filesystem::exists(path)))

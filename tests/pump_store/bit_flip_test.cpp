@@ -1,0 +1,137 @@
+// Flips single bits of the databases. Each reader must give the right answer or an error.
+// FIELDMESH_FLIP_STRIDE=1 flips every bit of the used bytes, instead of every 151st.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "host/file.h"
+#include "host/text.h"
+#include "pump_store/inbox_query.h"
+#include "pump_store/range_table.h"
+#include "station/service_state.h"
+#include "support/pump_store_fixture.h"
+
+namespace fieldmesh {
+namespace {
+
+using ReadAnswer = std::function<std::string()>;
+
+std::size_t get_flip_stride() {
+  const char* text = std::getenv("FIELDMESH_FLIP_STRIDE");  // NOLINT(concurrency-mt-unsafe)
+  return text != nullptr ? std::stoul(text) : 151;
+}
+
+void write_byte(const std::filesystem::path& path, std::size_t offset, char byte) {
+  std::fstream(path, std::ios::in | std::ios::out | std::ios::binary)
+      .seekp(static_cast<std::streamoff>(offset))
+      .put(byte);
+}
+
+/// Calls `check_file` while each `stride`-th bit from `begin` on is flipped. It skips unused space.
+void flip_bits(const std::filesystem::path& path, std::size_t begin, std::size_t stride,
+               const std::function<void()>& check_file) {
+  const std::string contents = read_file(path).value();
+  for (std::size_t bit = 8 * begin; bit < 8 * contents.size(); bit += stride) {
+    const std::size_t offset = bit / 8;
+    if (contents.compare(offset, 8, std::string(8, '\0')) == 0) continue;
+    SCOPED_TRACE(fmt::format("page {}, byte {}, bit {}", offset / kDatabasePageBytes + 1,
+                             offset % kDatabasePageBytes, bit % 8));
+    write_byte(path, offset, static_cast<char>(contents[offset] ^ (1U << (bit % 8))));
+    check_file();
+    write_byte(path, offset, contents[offset]);
+  }
+}
+
+std::string list_messages(const Database& database, InboxFilter filter) {
+  filter.max_count = 50;
+  std::string text;
+  for (std::size_t page = 0; page < 100; ++page) {
+    const std::vector<StoredMessage> messages = query_inbox(database, filter);
+    if (messages.empty()) return text;
+    for (const auto& [message, received_at, earliest_sent_at, reading_cursor] : messages) {
+      text += fmt::format("{} {} {} {} {} {}\n", to_underlying(reading_cursor), message.source,
+                          to_underlying(message.id.sequence), to_underlying(message.kind),
+                          received_at.time_since_epoch().count(), encode_hex(message.payload));
+    }
+    filter.advance_past(messages.back().message.cursor);
+  }
+  return "endless";
+}
+
+struct BitFlipTest : testing::Test, SqliteFixture {
+  static constexpr std::uint32_t kMessageCount = 480;
+
+  BitFlipTest() {
+    for (std::uint32_t cursor = 1; cursor <= kMessageCount; cursor += 40) {
+      if (cursor % 240 == 1) {
+        reopen_store();
+        store->start_cursor_range();
+      }
+      PumpBatch batch;
+      for (std::uint32_t index = cursor; index < cursor + 40; ++index)
+        batch.messages.push_back(make_message(index, 7 + index % 3, fmt::to_string(index)));
+      for (const std::uint8_t id : Bytes<3>{7, 8, 9})
+        batch.controllers.push_back({NodeId{id}, {id, 1}});
+      batch.commands.push_back({.destination = NodeId{7},
+                                .id = {kStream, SequenceNumber{cursor}},
+                                .payload = Payload(to_bytes("command"))});
+      EXPECT_TRUE(store->commit_batch(batch));
+      clock.time += 1min;
+    }
+    EXPECT_TRUE(store->commit_batch({.ranges = {make_reading_range(RangeState::kStored, 1, 9)}}));
+    EXPECT_EQ(store->prune_inbox(InboxCursor{10}, 10), 10);
+    store.reset();
+  }
+
+  /// Returns nullopt for an error.
+  std::vector<std::optional<std::string>> read_answers() {
+    std::vector<std::optional<std::string>> answers;
+    const auto add_answer = [&](const ReadAnswer& read_answer) {
+      answers.emplace_back();
+      try_store_access([&] { answers.back() = read_answer(); });
+    };
+    const Database database(fmt::format("file:{}?immutable=1", path.native()),
+                            Database::Access::kReadOnly);
+    const TimeRange period{kStartTime + 8min, kStartTime + 9min};
+    for (const bool is_newest_first : {false, true}) {
+      for (InboxFilter filter : std::initializer_list<InboxFilter>{
+               {}, {.after = InboxCursor{470}}, {.sources = {NodeId{8}}}, {.received = period}}) {
+        filter.is_newest_first = is_newest_first;
+        add_answer([&] { return list_messages(database, filter); });
+      }
+    }
+    return answers;
+  }
+};
+
+TEST_F(BitFlipTest, InboxReaderGetsEveryMessageInOrderOrAnError) {
+  const auto expected = read_answers();
+  for (const auto& answer : expected) ASSERT_FALSE(answer.value().empty());
+  std::size_t error_count = 0;
+  flip_bits(path, kDatabasePageBytes, get_flip_stride(), [&] {
+    const auto answers = read_answers();
+    for (std::size_t index = 0; index < answers.size(); ++index) {
+      error_count += answers[index] ? 0 : 1;
+      EXPECT_TRUE(!answers[index] || answers[index] == expected[index]) << "query " << index;
+    }
+  });
+  EXPECT_GT(error_count, 0);
+}
+
+TEST(PublishPositionTest, FlippedBitNeverAdvancesThePosition) {
+  const TemporaryDirectory root;
+  const station::PumpDirectory directory(root.get_path());
+  const station::PublishPosition position{client::BootId{0x1234'5678'9ABC}, InboxCursor{5},
+                                          InboxCursor{10}, station::ConnectionId{77}, 3};
+  station::replace_publish_position(directory, position);
+  flip_bits(directory.get_service_state_path(), 0, 1, [&] {
+    try_store_access([&] {
+      const station::PublishPosition loaded = station::read_publish_position(directory);
+      EXPECT_TRUE(loaded == position || loaded == station::PublishPosition{});
+    });
+  });
+}
+
+}  // namespace
+}  // namespace fieldmesh
