@@ -105,7 +105,7 @@ TEST(Codec, Beacon) {
   const std::string fields =
       "e8 010203 cccc 00000005 00000006 020304 09 0a 8c 0b" + repeat_digit('e', 24) + kAdvertFields;
   const auto tag = take_prefix<Tag>(
-      crypto.compute_prf(key.key, {to_bytes("fieldmesh1 beacon"), parse_hex_fields(fields)}));
+      crypto.compute_prf(key.key, {to_bytes("fieldmesh8 beacon"), parse_hex_fields(fields)}));
   const auto encode = [&](const Beacon& value) {
     return encode_beacon(crypto, kLowerId, key, value);
   };

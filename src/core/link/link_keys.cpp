@@ -17,14 +17,14 @@ std::optional<SymmetricKey> derive_static_secret(Crypto& crypto, const Identity&
   const auto shared_secret = crypto.compute_shared_secret(identity.private_key, peer_key);
   if (!shared_secret) return std::nullopt;
   return take_prefix<SymmetricKey>(
-      crypto.compute_prf(*shared_secret, {to_bytes("fieldmesh1 link static"), identity.root_key}));
+      crypto.compute_prf(*shared_secret, {to_bytes("fieldmesh8 link static"), identity.root_key}));
 }
 
 LinkSession derive_link_session(Crypto& crypto, const SymmetricKey& static_secret,
                                 const HandshakeParty& first, const HandshakeParty& second) {
   const auto& [lower, higher] = std::ranges::minmax(first, second, {}, &HandshakeParty::id);
   const Secret<32> keys = crypto.compute_prf(
-      static_secret, {to_bytes("fieldmesh1 link session"), encode_node_id(lower.id), lower.nonce,
+      static_secret, {to_bytes("fieldmesh8 link session"), encode_node_id(lower.id), lower.nonce,
                       encode_node_id(higher.id), higher.nonce});
   Reader reader(keys);
   return {.pairwise_key = reader.read_array<SymmetricKey>(),
@@ -33,13 +33,13 @@ LinkSession derive_link_session(Crypto& crypto, const SymmetricKey& static_secre
 
 Tag compute_handshake_tag(Crypto& crypto, const LinkSession& session, ByteView unsigned_frame) {
   return take_prefix<Tag>(crypto.compute_prf(
-      session.pairwise_key, {to_bytes("fieldmesh1 link confirm"), unsigned_frame}));
+      session.pairwise_key, {to_bytes("fieldmesh8 link confirm"), unsigned_frame}));
 }
 
 SymmetricKey derive_traffic_key(Crypto& crypto, const SymmetricKey& pairwise_key,
                                 const SymmetricKey& epoch_key) {
   return take_prefix<SymmetricKey>(
-      crypto.compute_prf(pairwise_key, {to_bytes("fieldmesh1 link traffic"), epoch_key}));
+      crypto.compute_prf(pairwise_key, {to_bytes("fieldmesh8 link traffic"), epoch_key}));
 }
 
 FrameBuffer seal_link_frame(Crypto& crypto, const SymmetricKey& key, const FrameHeader& header,

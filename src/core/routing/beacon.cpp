@@ -7,7 +7,7 @@ constexpr unsigned kRouteRefreshFlag = 0x80;
 
 Tag compute_tag(Crypto& crypto, const EpochKey& key, ByteView unsigned_frame) {
   return take_prefix<Tag>(
-      crypto.compute_prf(key.key, {to_bytes("fieldmesh1 beacon"), unsigned_frame}));
+      crypto.compute_prf(key.key, {to_bytes("fieldmesh8 beacon"), unsigned_frame}));
 }
 
 }  // namespace

@@ -10,9 +10,10 @@
 
 namespace fieldmesh {
 
-/// The first byte of a frame: the wire version (7) in the top 3 bits, then the type.
+/// The first byte of a frame. The protocol version is in the labels of link_keys.cpp and
+/// beacon.cpp.
 enum class FrameType : std::uint8_t {
-  // Frozen: every wire version has these types and their header; see update/frozen_link.h.
+  // Frozen: every protocol version has these types and their header; see update/frozen_link.h.
   kUpdateAdvert = 0x01,  // Broadcast.
   kUpdateHello = 0x10,
   kUpdateReply = 0x11,

@@ -10,7 +10,7 @@ extern "C" int __real_crypto_generichash_update(void* state, const char* input, 
 extern "C" int __wrap_crypto_generichash_update(void* state, const char* input,
                                                 std::uint64_t size) {
   const std::string_view part(input, static_cast<std::size_t>(size));
-  if (part.starts_with("fieldmesh1 link") || part.starts_with("fieldmesh1 beacon")) {
+  if (part.starts_with("fieldmesh8 link") || part.starts_with("fieldmesh8 beacon")) {
     constexpr std::string_view kPrefix = "next version of ";
     __real_crypto_generichash_update(state, kPrefix.data(), kPrefix.size());
   }
