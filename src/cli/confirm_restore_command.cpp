@@ -20,7 +20,7 @@ Result<> run_confirm_restore(const ConnectionOptions& options, Output& output) {
 
 void add_confirm_restore_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand(
-      "confirm-restore", "Declare that a pump that waits for witnesses has every order");
+      "confirm-restore", "Declare that a new or restored pump has every order, and end its wait");
   add_connection_options(command, bind_action(command, run_confirm_restore));
 }
 

@@ -171,9 +171,9 @@ inline constexpr std::string_view kMissingOrdersNotice =
 inline constexpr std::string_view kQuarantineNotice =
     "revocations unconfirmed: the pump's disk may predate an order, so it stores no reading and "
     "sends only closes. It waits for another pump or enough of its controllers, and for each "
-    "revocation that its identity or site list shows. Repair the silent controllers. If that is "
-    "not possible, submit an order from `fieldmesh rotate --cumulative`, so that the pump has "
-    "every "
+    "revocation that its identity or site list shows. On a new farm, end the wait with "
+    "`fieldmesh confirm-restore`. Otherwise repair the silent controllers. If that is not "
+    "possible, submit an order from `fieldmesh rotate --cumulative`, so that the pump has every "
     "revocation, and then end the wait with `fieldmesh confirm-restore`";
 /// An ordinary start ends its quarantine sooner.
 inline constexpr std::chrono::seconds kQuarantineAlarmDelay{5};

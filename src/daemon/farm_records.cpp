@@ -10,13 +10,8 @@
 namespace fieldmesh::daemon {
 namespace {
 
-/// For how many days after their date an identity and a site list let a pump start a new farm.
-constexpr std::chrono::days kInstallationPeriod{7};
-
 FarmRecords convert_farm_records(const SiteList& list) {
-  FarmRecords records{.revoked_ids = {list.revoked_ids.begin(), list.revoked_ids.end()},
-                      .written_on = std::chrono::floor<std::chrono::days>(
-                          list.written_on.value_or(CalendarTime{}))};
+  FarmRecords records{.revoked_ids = {list.revoked_ids.begin(), list.revoked_ids.end()}};
   for (const Site& site : list.sites) {
     records.revoked_ids.insert(site.replaced_ids.begin(), site.replaced_ids.end());
     if (site.is_spare) records.spare_ids.insert(site.id);
@@ -35,22 +30,6 @@ FarmRecords load_farm_records(const std::filesystem::path& path, const RootPubli
   if (list) return convert_farm_records(*list);
   spdlog::warn("{}", list.error().message);
   return {};
-}
-
-InstallationPeriod::InstallationPeriod(const Identity& identity, const FarmRecords& records) {
-  const std::chrono::sys_days issued_on{std::chrono::days(identity.issue_day)};
-  const std::chrono::sys_days written_on = records.written_on.value_or(issued_on);
-  const auto [first_date, last_date] = std::minmax(issued_on, written_on);
-  if (first_date == std::chrono::sys_days{}) return;
-  // The authority's clock may be set to local time, up to a day ahead of UTC.
-  begin_ = last_date - std::chrono::days(1);
-  end_ = first_date + kInstallationPeriod + std::chrono::days(1);
-}
-
-bool InstallationPeriod::contains_start() const {
-  const auto start_time =
-      std::chrono::system_clock::now() - (std::chrono::steady_clock::now() - started_at_);
-  return start_time >= begin_ && start_time < end_;
 }
 
 FarmRecords SiteListWatcher::load_changed_records() {

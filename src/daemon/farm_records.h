@@ -10,22 +10,6 @@ namespace fieldmesh::daemon {
 /// network's, because a pump must start without one.
 FarmRecords load_farm_records(const std::filesystem::path& path, const RootPublicKey& root_key);
 
-/// The days in which an empty pump may be part of a new farm. It is empty if the identity or the
-/// site list has no date.
-class InstallationPeriod {
- public:
-  InstallationPeriod(const Identity& identity, const FarmRecords& records);
-
-  /// True if this object was constructed within the period. That time is derived from the current
-  /// wall clock, which may have been corrected since.
-  bool contains_start() const;
-
- private:
-  std::chrono::steady_clock::time_point started_at_ = std::chrono::steady_clock::now();
-  std::chrono::sys_days begin_;
-  std::chrono::sys_days end_;
-};
-
 /// Detects the changes of a site list file, from its construction on.
 class SiteListWatcher {
  public:

@@ -49,7 +49,7 @@ client::Status get_status(NodeHost& host, const Request& request) {
                         .storage_error = host.get_storage_error(),
                         .is_missing_orders = mesh.is_missing_orders,
                         .is_quarantined = quarantine.is_active,
-                        .are_revocations_unconfirmed = quarantine.is_unconfirmed,
+                        .are_revocations_unconfirmed = quarantine.is_active,
                         .witness_count = quarantine.witness_count,
                         .required_witness_count = quarantine.required_witness_count};
   status.is_restored = host.get_role().has_detected_restore();

@@ -3,20 +3,18 @@
 namespace fieldmesh::daemon {
 namespace {
 
-/// The content of the unconfirmed marker, by EmptyStart.
-constexpr std::array<std::string_view, 3> kMarkerTexts{"", "unserved\n", "lost disk\n"};
+constexpr std::string_view kUnservedMarkerText = "unserved\n";
 
 }  // namespace
 
 RestoreHandler::RestoreHandler(DataDirectory& directory, SqlitePumpStore& store, PumpNode& node,
-                               CommandMethods& commands, bool is_replaced, const Identity& identity,
-                               FarmRecords records)
+                               CommandMethods& commands, bool is_replaced,
+                               const Identity& /*identity*/, FarmRecords records)
     : directory_(directory),
       store_(store),
       node_(node),
       commands_(commands),
-      command_mark_(directory),
-      installation_period_(identity, records) {
+      command_mark_(directory) {
   node_.set_listed_pumps(records.provisioned_pumps);
   if (const Result<> result = detect_outdated_stores(); !result)
     throw std::runtime_error(result.error().message);
@@ -24,12 +22,10 @@ RestoreHandler::RestoreHandler(DataDirectory& directory, SqlitePumpStore& store,
   has_detected_restore_ = is_replacement_pending_ || directory_.is_restored();
   if (is_replacement_pending_) store_.get_disk_loss_log().report_replacement();
   store_.start_cursor_range();
-  load_unconfirmed_marker();
-  node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records),
-                                          unconfirmed_marker_.value_or(EmptyStart::kNone));
-  node_.get_quarantine().set_recently_issued(installation_period_.contains_start());
+  const bool was_empty = has_unserved_marker();
+  node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records), was_empty);
+  is_marker_due_ = !was_empty && node_.get_quarantine().has_started_empty();
   update_unconfirmed_marker();
-  if (unconfirmed_marker_) node_.get_quarantine().distrust_stored_controllers();
   if (!is_replacement_pending_) return;
   node_.handle_restore();
   commands_.close_valves_in_doubt();
@@ -62,33 +58,27 @@ std::filesystem::path RestoreHandler::get_unconfirmed_marker_path() const {
   return directory_.get_database_path().replace_extension("unconfirmed");
 }
 
-void RestoreHandler::load_unconfirmed_marker() {
-  const Result<std::string> text = read_file(get_unconfirmed_marker_path());
-  if (!text) return;
-  const auto* const match = std::ranges::find(kMarkerTexts, *text);
-  unconfirmed_marker_ = match == kMarkerTexts.end()
-                            ? EmptyStart::kUnserved
-                            : static_cast<EmptyStart>(match - kMarkerTexts.begin());
+/// Version 0.4.0 has left an empty marker if the pump served controllers without witnesses.
+bool RestoreHandler::has_unserved_marker() const {
+  std::error_code error;
+  const std::uintmax_t size = std::filesystem::file_size(get_unconfirmed_marker_path(), error);
+  return error ? error != std::errc::no_such_file_or_directory : size != 0;
 }
 
 void RestoreHandler::update_unconfirmed_marker() {
-  const Quarantine& quarantine = node_.get_quarantine();
-  const EmptyStart empty_start = quarantine.get_empty_start();
-  if (quarantine.is_confirmed()) {
-    std::error_code ignored_error;
-    if (std::exchange(unconfirmed_marker_, std::nullopt))
-      std::filesystem::remove(get_unconfirmed_marker_path(), ignored_error);
-  } else if (empty_start != unconfirmed_marker_.value_or(EmptyStart::kNone)) {
-    unconfirmed_marker_ = empty_start;
-    // A disk that refuses the marker also stores no controller.
-    std::ignore = write_file_atomically(get_unconfirmed_marker_path(),
-                                        kMarkerTexts.at(to_underlying(empty_start)));
+  if (node_.get_quarantine().is_active()) {
+    if (is_marker_due_)
+      is_marker_due_ = !write_file_atomically(get_unconfirmed_marker_path(), kUnservedMarkerText);
+  } else if (may_have_marker_) {
+    const std::filesystem::path path = get_unconfirmed_marker_path();
+    std::error_code error;
+    // A marker that returns after a power loss only makes the pump wait for other witnesses.
+    if (std::filesystem::remove(path, error)) std::ignore = sync_directory(path.parent_path());
+    may_have_marker_ = static_cast<bool>(error);
   }
 }
 
 void RestoreHandler::run_timers() {
-  if (Quarantine& quarantine = node_.get_quarantine(); !quarantine.is_confirmed())
-    quarantine.set_recently_issued(installation_period_.contains_start());
   update_unconfirmed_marker();
   if (is_replacement_pending_ && is_replacement_committed()) {
     // After a failure, the next start handles the restore again.
@@ -115,6 +105,7 @@ Json RestoreHandler::confirm_restore(const Request& request) {
       throw RequestFailure(kStorageFailure, result.error().message);
   }
   node_.get_quarantine().end_quarantine();
+  update_unconfirmed_marker();
   return {{"epoch", revocations.get_state().epoch}};
 }
 

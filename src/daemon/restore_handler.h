@@ -33,7 +33,7 @@ class RestoreHandler {
   bool is_replacement_committed() const;
   /// It exists from a start with an empty store until the first confirmation of the state.
   std::filesystem::path get_unconfirmed_marker_path() const;
-  void load_unconfirmed_marker();
+  bool has_unserved_marker() const;
   void update_unconfirmed_marker();
 
   DataDirectory& directory_;
@@ -41,12 +41,11 @@ class RestoreHandler {
   PumpNode& node_;
   CommandMethods& commands_;
   CommandMarkFile command_mark_;
-  InstallationPeriod installation_period_;
   /// The database is replaced, and what follows from that is not committed yet.
   bool is_replacement_pending_ = false;
   bool has_detected_restore_ = false;
-  /// The content of the marker, if it exists.
-  std::optional<EmptyStart> unconfirmed_marker_;
+  bool is_marker_due_ = false;
+  bool may_have_marker_ = true;
 };
 
 }  // namespace fieldmesh::daemon

@@ -32,7 +32,7 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
 void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
   if (context_.is_either_revoked(origin)) return;
   if (const auto header = parse_up_header(segment)) {
-    if (quarantine_.is_confirmed() || screen_segment(origin, *header, segment))
+    if (!quarantine_.is_active() || screen_segment(origin, *header, segment))
       handle_session_segment(origin, *header, segment);
   } else if (const auto hello = parse_session_hello(segment)) {
     handle_hello(origin, *hello);

@@ -14,88 +14,59 @@ constexpr Duration kFirstSolicitationDelay = 1s;
 /// doubles.
 constexpr Duration kSolicitationInterval = 500ms;
 constexpr Duration kMaxSolicitationPause = 32s;
-/// A poll may query neighbours. A pump that serves without a confirmation may poll for ever.
-constexpr Duration kInactivePollInterval = 10s;
 /// Quarantine::kMaxHoldTime at the full load of a pump.
 constexpr std::size_t kMaxHeldSegmentCount = 1024;
 
 }  // namespace
 
-void Quarantine::start_quarantine(bool is_restored, FarmRecords records, EmptyStart empty_start) {
+void Quarantine::start_quarantine(bool is_restored, FarmRecords records, bool was_empty) {
   records_ = std::move(records);
   is_restored_ = is_restored;
-  has_started_empty_ = !is_restored && (empty_start != EmptyStart::kNone ||
-                                        list_controllers_(/*includes_moved=*/true).empty());
-  empty_start_ =
-      has_started_empty_ ? std::max(empty_start, EmptyStart::kUnserved) : EmptyStart::kNone;
+  has_started_empty_ =
+      !is_restored && (was_empty || list_controllers_(/*includes_moved=*/true).empty());
   started_at_ = poll_at_ = context_.clock.get_time();
-  is_confirmed_ = false;
-  is_issue_expired_ = false;
   excluded_id_ = kNoNode;
   digest_.reset();
   refresh_state();
-  is_active_ =
-      is_restored || is_outdated_ || has_lost_disk() ||
-      (!has_started_empty_ && (!electorate_.empty() || context_.revocations.is_missing_orders()));
-  publish_confirmation();
-}
-
-void Quarantine::set_recently_issued(bool is_recent) {
-  if (is_confirmed_ || empty_start_ == EmptyStart::kNone || is_issue_expired_ != is_recent) return;
-  is_issue_expired_ = !is_recent;
-  is_active_ = true;  // The next poll ends the wait of a recently issued pump.
-  poll_at_ = {};
-  publish_confirmation();
+  set_active(true);
 }
 
 void Quarantine::end_quarantine() {
-  is_active_ = false;
-  is_confirmed_ = true;
   records_ = {};
   electorate_.clear();
   witness_ids_.clear();
-  publish_confirmation();
+  set_active(false);
+}
+
+void Quarantine::set_active(bool is_active) {
+  is_active_ = is_active;
+  context_.network.set_state_unconfirmed(is_active);
 }
 
 QuarantineStatus Quarantine::get_status() const {
-  if (is_confirmed_) return {};
-  QuarantineStatus status{is_active_, true, count_votes(), get_required_count()};
-  if (is_restored_) {
-    status.required_witness_count = std::max(kReplicaCount, electorate_.size() / 2 + 1);
-  }
-  return status;
-}
-
-void Quarantine::publish_confirmation() {
-  // A pump that serves controllers of its own knows as much as one that they have confirmed.
-  context_.network.set_state_unconfirmed(
-      !is_confirmed_ && (is_active_ || list_controllers_(/*includes_moved=*/true).empty()));
+  if (!is_active_) return {};
+  return {.is_active = true,
+          .witness_count = count_votes(),
+          .required_witness_count = is_restored_
+                                        ? std::max(kReplicaCount, electorate_.size() / 2 + 1)
+                                        : get_required_count()};
 }
 
 void Quarantine::handle_lost_disk(NodeId id) {
-  if (is_confirmed_ || !has_started_empty_) return;
-  refresh_state();
+  if (!is_active_ || !has_started_empty_ || excluded_id_ != kNoNode) return;
   const auto listed = records_.provisioned_pumps.find(id);
-  if (excluded_id_ == kNoNode && listed != records_.provisioned_pumps.end() &&
-      listed->second != context_.identity.get_id()) {
-    excluded_id_ = id;
-    witness_ids_.erase(id);
-    electorate_.erase(id);
-  }
-  // Without a site list, `id` may be the farm's only controller.
-  if (electorate_.empty() && excluded_id_ == kNoNode) return;
-  is_active_ = true;
-  empty_start_ = EmptyStart::kLostDisk;
-  poll_at_ = {};
-  publish_confirmation();
+  if (listed == records_.provisioned_pumps.end() || listed->second == context_.identity.get_id())
+    return;
+  excluded_id_ = id;
+  witness_ids_.erase(id);
+  electorate_.erase(id);
 }
 
 void Quarantine::add_witness(NodeId id) {
-  if (is_confirmed_ || id == excluded_id_ || records_.revoked_ids.contains(id)) return;
+  if (!is_active_ || id == excluded_id_ || records_.revoked_ids.contains(id)) return;
   refresh_state();
   witness_ids_.insert(id);
   evaluate_witnesses();
-  if (!is_active_) empty_start_ = EmptyStart::kNone;
 }
 
 bool Quarantine::try_reserve_challenge(NodeId id) {
@@ -119,13 +90,13 @@ std::list<Quarantine::HeldSegment> Quarantine::take_held_segments() {
 
 Instant Quarantine::get_deadline() const {
   if (!is_active_ && !held_segments_.empty()) return Instant{};
-  return is_confirmed_ ? kNever : poll_at_;
+  return is_active_ ? poll_at_ : kNever;
 }
 
 void Quarantine::run_timers() {
   const Instant now = context_.clock.get_time();
-  if (is_confirmed_ || now < poll_at_) return;
-  poll_at_ = now + (is_active_ ? kReachabilityPollInterval : kInactivePollInterval);
+  if (!is_active_ || now < poll_at_) return;
+  poll_at_ = now + kReachabilityPollInterval;
   refresh_state();
   poll_neighbors();
   evaluate_witnesses();
@@ -152,22 +123,31 @@ void Quarantine::select_electorate() {
     return id == excluded_id_ || revocations.is_revoked(id) || revocations.may_have_lost_id(id) ||
            records_.revoked_ids.contains(id);
   };
-  // A pump that has started empty may have heard only thieves since.
-  electorate_ =
-      has_started_empty_ ? std::set<NodeId>{} : list_controllers_(/*includes_moved=*/false);
-  if (has_started_empty_ || is_restored_) {
-    for (const auto& [id, pump_id] : records_.provisioned_pumps) {
-      if (revocations.resolve_pump(id, pump_id) == context_.identity.get_id())
-        electorate_.insert(id);
-    }
-  }
-  std::erase_if(electorate_, is_excluded);
   const auto is_spare = [this](NodeId id) { return records_.spare_ids.contains(id); };
-  if (!std::ranges::all_of(electorate_, is_spare)) std::erase_if(electorate_, is_spare);
-  is_electorate_moved_ = electorate_.empty() && !has_started_empty_ && !is_restored_;
-  if (!is_electorate_moved_) return;
-  electorate_ = list_controllers_(/*includes_moved=*/true);
-  std::erase_if(electorate_, is_excluded);
+  const auto try_electorate = [&](std::set<NodeId> ids) {
+    std::erase_if(ids, is_excluded);
+    if (!std::ranges::all_of(ids, is_spare)) std::erase_if(ids, is_spare);
+    electorate_ = std::move(ids);
+    return !electorate_.empty();
+  };
+  is_electorate_moved_ = false;
+  // A pump that has started empty may have heard only thieves since.
+  if (!has_started_empty_) {
+    std::set<NodeId> ids = list_controllers_(/*includes_moved=*/false);
+    if (is_restored_) ids.merge(list_assigned_controllers());
+    if (try_electorate(std::move(ids)) || is_restored_) return;
+    is_electorate_moved_ = try_electorate(list_controllers_(/*includes_moved=*/true));
+  }
+  if (!is_electorate_moved_) try_electorate(list_assigned_controllers());
+}
+
+std::set<NodeId> Quarantine::list_assigned_controllers() const {
+  std::set<NodeId> ids;
+  for (const auto& [id, pump_id] : records_.provisioned_pumps) {
+    if (context_.revocations.resolve_pump(id, pump_id) == context_.identity.get_id())
+      ids.insert(id);
+  }
+  return ids;
 }
 
 bool Quarantine::lacks_known_revocation() const {
@@ -195,7 +175,7 @@ std::size_t Quarantine::count_votes() const {
 }
 
 std::size_t Quarantine::get_required_count() const {
-  if (electorate_.empty()) return is_active_ && !is_issue_expired_ ? 1 : kWitnessQuorum;
+  if (electorate_.empty()) return is_restored_ ? kReplicaCount : kWitnessQuorum;
   return std::min(kWitnessQuorum, electorate_.size() / 2 + 1);
 }
 
@@ -223,19 +203,9 @@ void Quarantine::evaluate_witnesses() {
   // A pump with its own disk most likely lacks a listed order because nobody has submitted it.
   const bool awaits_order = context_.revocations.has_lost_orders() ||
                             (is_outdated_ && (is_restored_ || has_started_empty_));
-  // The pump may be part of a new farm, in which most controllers are not installed yet.
-  if (has_started_empty_ && !has_lost_disk() && !awaits_order) is_active_ = false;
   const bool has_quorum = count_votes() >= get_required_count() ||
                           witness_ids_.size() >= kWitnessQuorum || has_pump_witness();
-  if (awaits_order || !has_quorum || (is_restored_ && !has_restore_quorum()))
-    return publish_confirmation();
-  if (!distrusts_store_ || is_restored_ || has_started_empty_) return end_quarantine();
-  // The pump continues where its first boot stopped.
-  is_active_ = false;
-  has_started_empty_ = true;
-  select_electorate();
-  poll_at_ = {};
-  publish_confirmation();
+  if (!awaits_order && has_quorum && (!is_restored_ || has_restore_quorum())) end_quarantine();
 }
 
 /// A controller with nothing to send would otherwise stay silent for minutes.

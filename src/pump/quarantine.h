@@ -6,7 +6,6 @@
 // to hold. A witness has authenticated the pump's current state under a key of this boot.
 #pragma once
 
-#include <chrono>
 #include <functional>
 #include <list>
 #include <map>
@@ -27,26 +26,13 @@ struct FarmRecords {
   std::map<NodeId, NodeId> provisioned_pumps;
   /// A spare may have been switched on once, and be in storage again.
   std::set<NodeId> spare_ids;
-  /// 1970 if the list has no date, and empty if there is no list.
-  std::optional<std::chrono::sys_days> written_on;
 };
 
 struct QuarantineStatus {
   bool is_active = false;
-  /// Also true for an inactive quarantine, if the pump has started empty and has too few witnesses.
-  bool is_unconfirmed = false;
-  /// Zero unless `is_unconfirmed`.
+  /// Zero unless `is_active`.
   std::size_t witness_count = 0;
   std::size_t required_witness_count = 0;
-};
-
-/// What the earlier boots of a pump have seen since its store was empty, if none of them has served
-/// a controller. That store can still have the record of a controller that was sent a close.
-enum class EmptyStart : std::uint8_t {
-  kNone,
-  kUnserved,
-  /// A controller has claimed a session from before the empty start.
-  kLostDisk,
 };
 
 class Quarantine {
@@ -75,26 +61,18 @@ class Quarantine {
   /// Lets the other pumps of `summaries` be witnesses.
   void set_summary_exchange(SummaryExchange& summaries) { summaries_ = &summaries; }
   /// Discards all witnesses. `is_restored` is true if the store is known to be a copy.
-  /// `empty_start` is the previous boot's get_empty_start().
-  void start_quarantine(bool is_restored, FarmRecords records = {},
-                        EmptyStart empty_start = EmptyStart::kNone);
-  /// An earlier boot has started empty, and none has confirmed its state since. So the controllers
-  /// in the store may all be thieves: their majority ends the wait, but confirms nothing.
-  void distrust_stored_controllers() { distrusts_store_ = true; }
-  /// `is_recent` says whether the identity and the site list are recent enough to show that the
-  /// farm is new. Otherwise a pump that has started empty waits for witnesses. It has no effect
-  /// once the pump has served a controller.
-  void set_recently_issued(bool is_recent);
-  EmptyStart get_empty_start() const { return empty_start_; }
+  /// `was_empty` is true if an earlier boot has started empty, and none has confirmed its state
+  /// since. The store may then have the record of a thief that was sent a close.
+  void start_quarantine(bool is_restored, FarmRecords records = {}, bool was_empty = false);
   /// Confirms the state, also on the operator's word.
   void end_quarantine();
 
   bool is_active() const { return is_active_; }
-  bool is_confirmed() const { return is_confirmed_; }
+  bool has_started_empty() const { return has_started_empty_; }
   QuarantineStatus get_status() const;
 
   /// The store has no record of `id`, which claims an earlier session with this pump. If the pump
-  /// has started empty, it has lost its disk and is not part of a new farm.
+  /// has started empty, it has lost its disk.
   void handle_lost_disk(NodeId id);
   /// `id` has answered a handshake of this boot under the current state.
   void add_witness(NodeId id);
@@ -113,16 +91,14 @@ class Quarantine {
   /// A challenge costs a handshake. On a large farm the first few end the quarantine.
   static constexpr RateLimit kChallengeRate{2 * kWitnessQuorum, 25ms};
 
-  /// Tells the network whether this pump may be the witness of another.
-  void publish_confirmation();
+  void set_active(bool is_active);
   /// Starts the count again if the revocation state has changed.
   void refresh_state();
   /// Sets `electorate_` and `is_electorate_moved_`.
   void select_electorate();
+  /// The controllers that the site list and the orders give this pump.
+  std::set<NodeId> list_assigned_controllers() const;
   bool lacks_known_revocation() const;
-  /// True if the pump has started empty, and a controller or the age of its files shows that the
-  /// farm is not new.
-  bool has_lost_disk() const { return empty_start_ == EmptyStart::kLostDisk || is_issue_expired_; }
   bool has_pump_witness() const;
   /// The witnesses that count towards get_required_count().
   std::size_t count_votes() const;
@@ -137,12 +113,8 @@ class Quarantine {
   SummaryExchange* summaries_ = nullptr;
   FarmRecords records_;
   bool is_active_ = false;
-  bool is_confirmed_ = true;
   bool is_restored_ = false;
   bool has_started_empty_ = false;
-  bool is_issue_expired_ = false;
-  bool distrusts_store_ = false;
-  EmptyStart empty_start_ = EmptyStart::kNone;
   /// A temporarily assigned controller that has shown the loss of the disk. Its own pump can
   /// confirm instead.
   NodeId excluded_id_{};

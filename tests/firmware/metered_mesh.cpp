@@ -37,6 +37,7 @@ void MeteredDevice::boot_node() {
     if (identity_.is_pump()) {
       pump_ = std::make_unique<PumpNode>(platform, identity_, settings, pump_store_, wall_clock,
                                          observer);
+      if (pump_->get_quarantine().has_started_empty()) pump_->get_quarantine().end_quarantine();
     } else {
       controller_ = std::make_unique<ControllerNode>(platform, identity_, settings, observer);
     }

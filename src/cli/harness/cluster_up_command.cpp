@@ -145,7 +145,8 @@ Result<> run_up(const UpOptions& options, Output& output) {
   const MeshDirectory directory = options.get_directory();
   FIELDMESH_TRY(ensure_directory(options.root));
   FIELDMESH_TRY_ASSIGN(const FileDescriptor lock, lock_path(options.root));
-  if (!exists(cluster::get_config_path(directory))) FIELDMESH_TRY(initialize_directory(options));
+  const bool is_new_farm = !exists(cluster::get_config_path(directory));
+  if (is_new_farm) FIELDMESH_TRY(initialize_directory(options));
   FIELDMESH_TRY_ASSIGN(SandboxConfig config, cluster::load_sandbox_config(directory));
   if (cluster::is_sandbox_running(directory)) {
     return make_input_error("the mesh in {} is already running; `fieldmesh cluster down` stops it",
@@ -158,6 +159,7 @@ Result<> run_up(const UpOptions& options, Output& output) {
         options.root.native(), config.source);
   }
   FIELDMESH_TRY(cluster::start_sandbox(directory, config));
+  if (is_new_farm) FIELDMESH_TRY(cluster::confirm_new_pumps(directory, config));
   // A pump cancels an open that follows its controller's boot by less than a status's transit time.
   std::this_thread::sleep_for(1s);
 

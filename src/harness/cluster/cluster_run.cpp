@@ -44,6 +44,7 @@ class ClusterRun final : private TimelineHandler {
     if (!pcap_path.empty()) FIELDMESH_TRY(medium_.start_capture(pcap_path));
     medium_.update_measurements(clock_.get_time(), measurements_);
     FIELDMESH_TRY(nodes_.start_nodes(list_all_nodes(run_)));
+    nodes_.confirm_new_pumps();
     FIELDMESH_TRY(run_timeline(run_, clock_, loop_, *this));
     measurements_.lockout_answers = lockouts_.collect_answers();
 

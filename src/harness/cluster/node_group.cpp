@@ -1,7 +1,10 @@
 #include "harness/cluster/node_group.h"
 
+#include "authority/identity_export.h"
 #include "client/firmware_request.h"
 #include "daemon/data_directory.h"
+#include "harness/lockout_timing.h"
+#include "host/site_list.h"
 
 namespace fieldmesh::cluster {
 namespace {
@@ -37,8 +40,7 @@ Result<> NodeGroup::provision_nodes(const harness::ScenarioRun& run,
   disable_address_randomization();  // A scenario's keys follow from its seed.
   FIELDMESH_TRY(directory.create_directories());
   for (const NodeIndex node : nodes) {
-    Identity identity = run.issue_identity(node);
-    if (identity.is_pump()) identity.issue_day = to_issue_day(std::chrono::system_clock::now());
+    const Identity identity = run.issue_identity(node);
     FIELDMESH_TRY(directory.write_identity(identity));
     const harness::PastRevocations& past = run.get_past_revocations();
     if (past.get_epoch() == 0) continue;
@@ -68,6 +70,20 @@ Result<> NodeGroup::start_nodes(std::span<const NodeIndex> nodes) {
     FIELDMESH_TRY(loop_.run_for(kStartInterval));
   }
   return {};
+}
+
+void NodeGroup::confirm_new_pumps() {
+  for (const auto& [node, member] : members_) {
+    // A failure shows as a pump that stores no reading.
+    if (run_.get_field().is_pump(node) && member.state == State::kRunning)
+      member.session->send_request({{"method", "confirm_restore"}}, [](const auto& /*reply*/) {});
+  }
+}
+
+Result<> NodeGroup::install_site_list(NodeIndex pump) const {
+  const std::filesystem::path directory = settings_.directory.get_data_directory(get_id(pump));
+  FIELDMESH_TRY(ensure_directory(directory, kSecretDirectoryMode));
+  return save_site_list(directory / kSiteListFileName, harness::list_field_sites(run_.get_field()));
 }
 
 Result<> NodeGroup::execute_step(const harness::Step& step) {
@@ -178,6 +194,7 @@ Result<> NodeGroup::start_node(NodeIndex node) {
                          ThiefHost::start(loop_.get_context(), run_, *settings_.adversary, node,
                                           settings_.directory, settings_.medium_address));
   } else {
+    if (run_.get_field().is_pump(node)) FIELDMESH_TRY(install_site_list(node));
     FIELDMESH_TRY(daemons_.start_node(get_id(node), run_.get_field().get_node(node).is_solar));
   }
   member.state = State::kRunning;

@@ -43,6 +43,8 @@ class NodeGroup {
 
   // These ignore nodes of other hosts.
   [[nodiscard]] Result<> start_nodes(std::span<const NodeIndex> nodes);
+  /// Ends the running pumps' wait for witnesses, as the operator of a new farm does.
+  void confirm_new_pumps();
   [[nodiscard]] Result<> execute_step(const harness::Step& step);
   /// Asks the running ones of `nodes` when they stored their image, which a daemon forgets when it
   /// ends or takes the next. Does nothing before the first update.
@@ -78,6 +80,8 @@ class NodeGroup {
   NodeId get_id(NodeIndex node) const { return run_.get_field().get_id(node); }
   std::vector<NodeIndex> select_members(std::span<const NodeIndex> nodes) const;
   Result<> start_node(NodeIndex node);
+  /// The list names the witnesses of a pump that has lost its disk.
+  Result<> install_site_list(NodeIndex pump) const;
   Result<> kill_nodes(std::span<const NodeIndex> nodes, ScenarioTime time);
   void set_paused(NodeIndex node, bool is_paused);
   Result<> save_snapshot(NodeIndex node);

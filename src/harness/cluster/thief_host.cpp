@@ -38,6 +38,7 @@ class StolenRole final : public daemon::NodeRole, private Node, private WallCloc
     pump_store_.emplace(std::move(database), wall_clock);
     firmware_ = &pump_.emplace(platform, context.identity, context.settings, *pump_store_,
                                wall_clock, context.observer);
+    pump_->get_quarantine().end_quarantine();  // A thief waits for no witness.
     return {};
   }
 

@@ -105,7 +105,14 @@ void SimulatedNode::create_firmware() {
     WallClock& wall_clock = *this;
     pump_ = std::make_unique<PumpNode>(platform, identity_, settings, disk_.get_pump_store(),
                                        wall_clock, client_);
-    pump_->get_summary_exchange().set_listed_pumps(list_field_pumps(world_.run.get_field()));
+    FarmRecords records{.provisioned_pumps = list_field_pumps(world_.run.get_field())};
+    pump_->get_summary_exchange().set_listed_pumps(records.provisioned_pumps);
+    // The operator confirms the pumps of a new farm.
+    if (std::exchange(has_booted_, true)) {
+      pump_->get_quarantine().start_quarantine(/*is_restored=*/false, std::move(records));
+    } else {
+      pump_->get_quarantine().end_quarantine();
+    }
     firmware_ = pump_.get();
   } else {
     firmware_ =

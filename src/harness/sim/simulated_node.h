@@ -100,6 +100,7 @@ class SimulatedNode final : private WallClock {
   NodeIndex index_;
   LocalIndex local_index_;
   bool is_paused_ = false;
+  bool has_booted_ = false;
   /// Calls and frames take turns, as in the event loop of fieldmeshd.
   bool was_call_last_ = false;
   bool is_waiting_for_cpu_ = false;

@@ -77,6 +77,7 @@ def test_failing_disk_stops_acknowledgements_and_loses_nothing(local_mesh):
     local_mesh.nodes[PUMP] = pump = local_mesh.start_process(
         *local_mesh.get_daemon_command(PUMP, log_level="off")
     )
+    local_mesh.connect_client(PUMP)
     local_mesh.start_nodes(RELAY)
     sender = local_mesh.connect_client(RELAY)
     assert sender.await_message(sender.send_message(b"before")) == "acknowledged"

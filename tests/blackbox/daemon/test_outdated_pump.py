@@ -1,15 +1,12 @@
 """A pump whose disk predates a revocation uses every other record of it."""
 
 import base64
-import hashlib
 import json
 import os
 import shutil
-from datetime import UTC, date, datetime, timedelta
 
 import pytest
 from support.local_mesh import LEAF, PUMP, RELAY, ROSTER, THIEF, wait_until
-from support.wall_clock import DAY_S, set_clock_offset
 
 
 @pytest.fixture
@@ -25,17 +22,19 @@ def later_export(local_mesh, run_fieldmesh, tmp_path):
 
 
 def start_pump(mesh, **options):
+    """No operator confirms the pump, at this start or a later one."""
+    mesh.confirms_empty_pumps = False
     mesh.nodes[PUMP] = mesh.start_process(*mesh.get_daemon_command(PUMP, **options))
     return mesh.connect_client(PUMP)
 
 
-def expect_only_honest_readings(mesh, run_on_node, pump, honest_ids=(RELAY,)):
+def expect_only_honest_readings(mesh, run_on_node, pump):
     mesh.start_nodes(THIEF)
     wait_until(lambda: mesh.get_status(THIEF)["routes"])
     pump.send_message(b"command", THIEF)
     run_on_node(THIEF, "send", "stolen", "--wait", "--timeout=6", expected_status=1)
 
-    mesh.start_nodes(*honest_ids)
+    mesh.start_nodes(RELAY, LEAF)
     run_on_node(RELAY, "send", "honest", "--wait", "--timeout=90")
     assert pump.read_inbox() == [b"honest"]
     assert mesh.connect_client(THIEF).read_inbox() == []
@@ -62,8 +61,7 @@ def test_empty_pump_waits_for_the_revocations_of_its_site_list(
 
 def test_empty_pump_that_a_controller_knows_waits_for_a_majority(local_mesh, run_on_node):
     site_list = local_mesh.network / "identities/sites.json"  # It predates the revocation.
-    start_pump(local_mesh, sites=site_list)
-    local_mesh.start_nodes(THIEF)
+    local_mesh.start_nodes(PUMP, THIEF)
     run_on_node(THIEF, "send", "before the theft", "--wait")
     for node_id in (PUMP, THIEF):
         local_mesh.stop_node(node_id)
@@ -71,7 +69,7 @@ def test_empty_pump_that_a_controller_knows_waits_for_a_majority(local_mesh, run
     shutil.rmtree(local_mesh.get_data_directory(PUMP))
 
     pump = start_pump(local_mesh, sites=site_list)
-    expect_only_honest_readings(local_mesh, run_on_node, pump, (RELAY, LEAF))
+    expect_only_honest_readings(local_mesh, run_on_node, pump)
 
 
 def test_pump_on_an_image_serves_no_thief_but_closes_its_valve(station, run_on_node):
@@ -101,27 +99,39 @@ def test_pump_on_an_image_serves_no_thief_but_closes_its_valve(station, run_on_n
     assert "unconfirmed" not in run_on_node(PUMP, "status").stdout
 
 
-def test_new_pump_without_a_site_list_serves_but_confirms_nothing(local_mesh, run_on_node):
+def test_empty_pump_without_a_site_list_waits_for_the_operator(local_mesh, run_on_node):
     """It has the files and frames of a new farm with one controller."""
-    local_mesh.start_nodes(PUMP, RELAY)
-    run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
-    for node_id in (PUMP, RELAY):
-        local_mesh.stop_node(node_id)
-    shutil.rmtree(local_mesh.get_data_directory(PUMP))
-    local_mesh.start_nodes(PUMP, THIEF)
+    give_order_to_relay(local_mesh, run_on_node)
+    local_mesh.start_nodes(THIEF)
     for _ in range(2):
-        run_on_node(THIEF, "send", "stolen", "--wait")
-        assert "revocations unconfirmed" in run_on_node(PUMP, "status").stdout
+        pump = start_pump(local_mesh)
+        wait_until(lambda: local_mesh.get_status(PUMP)["witness_count"] == 1)
+        pump.send_message(b"command", THIEF)
+        run_on_node(THIEF, "send", "stolen", "--wait", "--timeout=4", expected_status=1)
+        assert "1 of 8; revocations unconfirmed" in run_on_node(PUMP, "status").stdout
         local_mesh.stop_node(PUMP)
-        local_mesh.start_nodes(PUMP)
 
+    pump = start_pump(local_mesh)
     local_mesh.start_nodes(RELAY)
     wait_until(lambda: local_mesh.get_status(PUMP)["revoked_count"] == 1)
-    run_on_node(RELAY, "send", "honest", "--wait")
     run_on_node(PUMP, "confirm-restore")
+    run_on_node(RELAY, "send", "honest", "--wait", "--timeout=90")
+    assert pump.read_inbox() == [b"honest"]
+    assert local_mesh.connect_client(THIEF).read_inbox() == []
+
     local_mesh.stop_node(PUMP)
-    local_mesh.start_nodes(PUMP)
-    wait_until(lambda: not local_mesh.get_status(PUMP)["revocations_unconfirmed"])
+    start_pump(local_mesh)
+    run_on_node(RELAY, "send", "after the restart", "--wait", "--timeout=90")
+
+
+def test_pump_that_0_4_0_has_left_unconfirmed_restarts_without_the_operator(station):
+    station.deliver_readings(b"before the upgrade")
+    station.mesh.stop_node(PUMP)
+    marker_path = station.mesh.get_data_directory(PUMP) / "station.unconfirmed"
+    marker_path.write_text("")
+    start_pump(station.mesh)
+    station.deliver_readings(b"after the upgrade")
+    assert not marker_path.exists()
 
 
 def test_spares_that_were_switched_on_once_are_not_waited_for(station):
@@ -136,32 +146,17 @@ def test_spares_that_were_switched_on_once_are_not_waited_for(station):
     station.deliver_readings(b"after the restart")
 
 
-def write_dated_site_list(mesh, age_days):
-    """Returns a site list that lacks the revocation. It has no date if `age_days` is None."""
-    document = json.loads((mesh.network / "identities/sites.json").read_text())
-    document.pop("written_on", None)
-    if age_days is not None:
-        document["written_on"] = str(datetime.now(UTC).date() - timedelta(days=age_days))
-    path = mesh.directory / "dated-sites.json"
-    path.write_text(json.dumps(document))
-    return path
-
-
-@pytest.mark.parametrize("age_days", [8, None, -3])
-def test_empty_pump_with_an_old_site_list_refuses_a_thief_with_an_empty_disk(
-    local_mesh, run_on_node, age_days
-):
+def test_empty_pump_of_a_new_farm_refuses_a_thief_with_an_empty_disk(local_mesh, run_on_node):
     give_order_to_relay(local_mesh, run_on_node)
-    pump = start_pump(local_mesh, sites=write_dated_site_list(local_mesh, age_days))
-    expect_only_honest_readings(local_mesh, run_on_node, pump, (RELAY, LEAF))
+    pump = start_pump(local_mesh, sites=local_mesh.network / "identities/sites.json")
+    expect_only_honest_readings(local_mesh, run_on_node, pump)
 
 
 @pytest.mark.parametrize("has_had_session", [False, True])
 def test_empty_pump_still_refuses_a_thief_after_a_close_and_a_restart(
     local_mesh, run_on_node, has_had_session
 ):
-    """The pump waits from its start for an old list, and otherwise once it hears the thief."""
-    site_list = write_dated_site_list(local_mesh, age_days=0 if has_had_session else 3650)
+    site_list = local_mesh.network / "identities/sites.json"  # It predates the revocation.
     if has_had_session:
         local_mesh.start_nodes(PUMP, THIEF)
         run_on_node(THIEF, "send", "before the theft", "--wait")
@@ -183,117 +178,36 @@ def test_empty_pump_still_refuses_a_thief_after_a_close_and_a_restart(
     assert pump.read_inbox() == []
 
 
-def test_new_site_list_lets_a_waiting_pump_serve_its_first_controller(local_mesh, run_on_node):
-    start_pump(local_mesh, sites=write_dated_site_list(local_mesh, age_days=30))
-    assert local_mesh.get_status(PUMP)["quarantined"]
-    local_mesh.stop_node(PUMP)
-
-    pump = start_pump(local_mesh, sites=write_dated_site_list(local_mesh, age_days=6))
-    local_mesh.start_nodes(RELAY)
-    run_on_node(RELAY, "send", "first", "--wait", "--timeout=90")
-    assert pump.read_inbox() == [b"first"]
-
-
-def start_pump_at_offset(mesh, offset_days, **options):
-    command = mesh.get_daemon_command(PUMP, **options)
-    environment = os.environ | set_clock_offset(mesh, offset_days * DAY_S)
-    mesh.nodes[PUMP] = mesh.start_process(*command, env=environment)
-    return mesh.connect_client(PUMP)
-
-
-def write_undated_identity(mesh):
-    """Returns the pump's identity in version 2, as 0.2.0 and 0.3.0 wrote it."""
-    prefix, _, text = (mesh.network / f"identities/{PUMP}.identity").read_text().partition(":")
-    envelope = base64.b64decode(text)
-    assert envelope[1] == 4
-    payload = b"\x02" + envelope[12:-4]
-    checksum = hashlib.blake2b(b"fieldmesh credential checksum:" + payload, digest_size=32)
-    path = mesh.directory / "undated.identity"
-    encoded = base64.b64encode(envelope[:1] + payload + checksum.digest()[:4]).decode()
-    path.touch(mode=0o600)
-    path.write_text(f"{prefix}:{encoded}\n")
-    return path
-
-
-@pytest.mark.parametrize("age_days", [8, -3, None])
-def test_empty_pump_with_an_old_identity_and_no_site_list_refuses_a_thief(
-    local_mesh, run_on_node, age_days
-):
-    """A negative age is a clock that has been reset."""
-    give_order_to_relay(local_mesh, run_on_node)
-    options = {} if age_days else {"identity": write_undated_identity(local_mesh)}
-    local_mesh.start_nodes(THIEF)
-    for _ in range(2):
-        pump = start_pump_at_offset(local_mesh, age_days or 0, **options)
-        wait_until(lambda: local_mesh.get_status(PUMP)["witness_count"] == 1)
-        pump.send_message(b"command", THIEF)
-        run_on_node(THIEF, "send", "stolen", "--wait", "--timeout=4", expected_status=1)
-        assert "1 of 8; revocations unconfirmed" in run_on_node(PUMP, "status").stdout
-        local_mesh.stop_node(PUMP)
-
-    pump = start_pump_at_offset(local_mesh, age_days or 0, **options)
-    local_mesh.start_nodes(RELAY)
-    wait_until(lambda: local_mesh.get_status(PUMP)["revoked_count"] == 1)
-    run_on_node(PUMP, "confirm-restore")
-    run_on_node(RELAY, "send", "honest", "--wait", "--timeout=90")
-    assert pump.read_inbox() == [b"honest"]
-    assert local_mesh.connect_client(THIEF).read_inbox() == []
-
-
-def test_export_does_not_make_an_old_pump_new(local_mesh, run_fieldmesh, run_on_node, tmp_path):
-    """The operator replaces the lost files a month later. The thief has no earlier session."""
-    shutil.copytree(local_mesh.network / "own", tmp_path / "own")
-    environment = os.environ | set_clock_offset(local_mesh, 30 * DAY_S)
-    environment["FIELDMESH_PASSPHRASE"] = "passphrase of the test network"
-    for command in (
-        f"authority withdraw {THIEF}",  # The site list must lack the revocation.
-        f"provision {local_mesh.network / 'roster.csv'} --output=later",
-    ):
-        run_fieldmesh(*command.split(), "--authority=own", cwd=tmp_path, env=environment)
-    identity = tmp_path / f"later/{PUMP}.identity"
-    assert identity.read_text() == (local_mesh.network / "identities" / identity.name).read_text()
-    description = json.loads(run_fieldmesh("inspect", identity, "--json").stdout)
-    issued_on = description["first_issued_on"]
-    assert 0 <= (datetime.now(UTC).date() - date.fromisoformat(issued_on)).days <= 1
-
-    give_order_to_relay(local_mesh, run_on_node)
-    site_list = tmp_path / "later/sites.json"
-    pump = start_pump_at_offset(local_mesh, 30, identity=identity, sites=site_list)
-    expect_only_honest_readings(local_mesh, run_on_node, pump, (RELAY, LEAF))
-
-
 @pytest.mark.parametrize("is_successor", [False, True])
-def test_new_pump_of_an_old_farm_waits(local_mesh, run_fieldmesh, tmp_path, is_successor):
+def test_added_pump_waits(local_mesh, run_fieldmesh, tmp_path, is_successor):
     shutil.copytree(local_mesh.network / "own", tmp_path / "own")
     (tmp_path / "roster.csv").write_text(ROSTER + "9,pump,0,50,\n")
-    environment = os.environ | set_clock_offset(local_mesh, 30 * DAY_S)
-    environment["FIELDMESH_PASSPHRASE"] = "passphrase of the test network"
+    environment = os.environ | {"FIELDMESH_PASSPHRASE": "passphrase of the test network"}
     for command in (
         f"authority withdraw {THIEF}",  # The pump must not wait for a known revocation.
         f"replace {PUMP} --with=9 --yes" if is_successor else "provision roster.csv",
     ):
         run_fieldmesh(*command.split(), "--authority=own", cwd=tmp_path, env=environment)
 
-    start_pump_at_offset(local_mesh, 30, identity=tmp_path / "identities/9.identity")
+    start_pump(local_mesh, identity=tmp_path / "identities/9.identity")
 
     assert local_mesh.get_status(PUMP)["quarantined"]
 
 
-def test_correction_of_the_clock_decides_until_a_controller_is_served(local_mesh, run_on_node):
-    pump = start_pump_at_offset(local_mesh, 6)
-    assert not local_mesh.get_status(PUMP)["quarantined"]
-    for offset_days, is_quarantined in ((30, True), (0, False)):
-        set_clock_offset(local_mesh, offset_days * DAY_S)
-        wait_until(lambda: local_mesh.get_status(PUMP)["quarantined"] == is_quarantined)
-
-    local_mesh.start_nodes(RELAY)
-    run_on_node(RELAY, "send", "first", "--wait", "--timeout=90")
-    set_clock_offset(local_mesh, 30 * DAY_S)
-    run_on_node(RELAY, "send", "second", "--wait", "--timeout=90")
-    local_mesh.stop_node(PUMP)
-    pump = start_pump_at_offset(local_mesh, 30)
-    run_on_node(RELAY, "send", "third", "--wait", "--timeout=90")
-    assert pump.read_inbox() == [b"first", b"second", b"third"]
+def start_pump_9_with_witness(mesh, identity):
+    """Starts pump 9 beside RELAY, which its site list makes its only controller."""
+    mesh.network = shutil.copytree(mesh.network, mesh.directory / "network")
+    (mesh.network / "roster.csv").write_text(ROSTER + "9,pump,0,50,\n")
+    mesh.medium.kill()
+    mesh.medium.wait()
+    mesh.start_medium()
+    site_list = mesh.network / "identities/sites.json"
+    document = json.loads(site_list.read_text())
+    pump_site, relay_site = (site for site in document["sites"] if site["id"] in (PUMP, RELAY))
+    document["sites"] = [relay_site | {"pump_id": 9}, pump_site | {"id": 9}]
+    site_list.write_text(json.dumps(document))
+    start_pump(mesh, identity=identity, sites=site_list)
+    mesh.start_nodes(RELAY)
 
 
 def test_new_pump_waits_for_the_revocations_before_its_issue(
@@ -305,7 +219,8 @@ def test_new_pump_waits_for_the_revocations_before_its_issue(
         cwd=tmp_path,
         env=os.environ | {"FIELDMESH_PASSPHRASE": "passphrase of the test network"},
     )
-    start_pump(local_mesh, identity=tmp_path / "later/9.identity")
+    start_pump_9_with_witness(local_mesh, tmp_path / "later/9.identity")
+    wait_until(lambda: local_mesh.get_status(PUMP)["witness_count"] == 1)
     assert local_mesh.get_status(PUMP)["quarantined"]
 
     client = local_mesh.connect_client(PUMP)
@@ -339,9 +254,9 @@ def test_withdrawn_revocation_does_not_hold_up_a_new_pump(local_mesh, run_fieldm
     for command in ("provision roster.csv", f"authority withdraw {THIEF}", "provision roster.csv"):
         run_fieldmesh(*command.split(), "--authority=own", cwd=tmp_path, env=environment)
 
-    start_pump(local_mesh, identity=tmp_path / "identities/9.identity")
+    start_pump_9_with_witness(local_mesh, tmp_path / "identities/9.identity")
 
-    assert not local_mesh.get_status(PUMP)["quarantined"]
+    wait_until(lambda: not local_mesh.get_status(PUMP)["quarantined"])
 
 
 def test_rotations_do_not_hide_that_only_the_flash_was_rolled_back(

@@ -117,7 +117,11 @@ class Client:
 
 
 class LocalMesh:
-    """Owns its processes and connections through `resources`."""
+    """Owns its processes and connections through `resources`.
+
+    As the operator does, it confirms a pump that has started with an empty database, when it first
+    connects to it. A test of that pump's wait for witnesses clears `confirms_empty_pumps`.
+    """
 
     def __init__(
         self, bin_directory: Path, network: Path, directory: Path, resources: ExitStack
@@ -127,6 +131,7 @@ class LocalMesh:
         self.directory = directory
         self.resources = resources
         self.nodes: dict[int, subprocess.Popen[str]] = {}
+        self.confirms_empty_pumps = True
         self.medium_address = f"127.0.0.1:{find_free_port(socket.SOCK_DGRAM)}"
         self.start_medium()
 
@@ -174,7 +179,11 @@ class LocalMesh:
         process = self.nodes[node_id]
         wait_until(lambda: process.poll() is not None or connection.connect_ex(path) == 0)
         assert process.returncode is None, f"node {node_id} has exited"
-        return self.resources.enter_context(closing(Client(connection)))
+        client = self.resources.enter_context(closing(Client(connection)))
+        marker_path = self.get_data_directory(node_id) / "station.unconfirmed"
+        if self.confirms_empty_pumps and marker_path.exists() and marker_path.stat().st_size:
+            client.call_method("confirm_restore")
+        return client
 
     def get_status(self, node_id: int) -> JsonObject:
         with closing(self.connect_client(node_id)) as client:

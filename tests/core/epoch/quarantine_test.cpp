@@ -178,7 +178,7 @@ TEST_F(QuarantineTest, ConfirmedPumpBehindTheFirstControllerIsTheWitnessOfAnEmpt
   EXPECT_TRUE(pump.get_node().read_inbox({}));
 }
 
-TEST_F(QuarantineTest, EmptiedPumpWaitsForASecondNodeUnlessItHearsItsOnlyListedController) {
+TEST_F(QuarantineTest, EmptiedPumpWaitsForAnotherPumpUnlessItHearsItsOnlyListedController) {
   mesh.disconnect_devices(relay.id, leaf.id);
   ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("before the loss")));
   mesh.run_for(60s);
@@ -194,6 +194,9 @@ TEST_F(QuarantineTest, EmptiedPumpWaitsForASecondNodeUnlessItHearsItsOnlyListedC
     EXPECT_EQ(pump.get_node().read_inbox({}).has_value(), listed_pump_id == pump.id);
   }
   mesh.connect_devices(pump.id, leaf.id);
+  mesh.run_for(120s);
+  EXPECT_FALSE(pump.get_node().read_inbox({})) << "two controllers of another pump are no quorum";
+  mesh.add_device<NodeDevice>(kSecondMeshPumpId, {leaf.id});
   mesh.run_for(120s);
   EXPECT_TRUE(pump.get_node().read_inbox({}));
 }
@@ -220,7 +223,8 @@ TEST_F(QuarantineTest, UnlistedNeighborCountsAfterTwoListedOnes) {
   };
   mesh.connect_devices(pump.id, leaf.id);
   pump.restart_node();
-  pump.get_pump().get_quarantine().start_quarantine(false, {.revoked_ids = {relay.id, leaf.id}});
+  pump.get_pump().get_quarantine().start_quarantine(
+      false, {.revoked_ids = {relay.id, leaf.id}, .provisioned_pumps = {{unlisted.id, pump.id}}});
   exchange_payloads_with_relay();
   EXPECT_FALSE(relay.get_node().read_inbox({}));
 

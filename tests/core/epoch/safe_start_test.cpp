@@ -87,7 +87,7 @@ TEST_P(SafeStartQuorumTest, ThievesBelowTheQuorumGetNothingStoredOrSent) {
   }
   mesh.run_for(5min);
   const QuarantineStatus status = get_quarantine().get_status();
-  EXPECT_TRUE(status.is_active && status.is_unconfirmed);
+  EXPECT_TRUE(status.is_active);
   EXPECT_EQ(status.witness_count, required_count - 1);
   EXPECT_EQ(status.required_witness_count, required_count);
   EXPECT_EQ(count_stored_messages(), controller_count);
@@ -121,7 +121,7 @@ TEST_P(SafeStartQuorumTest, IdleQuorumEndsTheWaitWithoutTheOthers) {
   ASSERT_TRUE(get_quarantine().is_active());
   ASSERT_TRUE(pump.get_pump().stage_valve_command(controllers[0]->id, kShortOpen));
   mesh.run_for(30s);
-  EXPECT_FALSE(get_quarantine().get_status().is_unconfirmed);
+  EXPECT_FALSE(get_quarantine().is_active());
   EXPECT_TRUE(is_valve_open(0));
 }
 
@@ -168,6 +168,7 @@ TEST_F(SafeStartTest, ClosesGoWhileThePumpWaitsAndTheOperatorEndsTheWait) {
 TEST_F(SafeStartTest, OnlyAConfirmedPumpIsAWitness) {
   create_farm(3);
   auto& other_pump = mesh.add_device<NodeDevice>(kSecondMeshPumpId, {controllers[0]->id});
+  other_pump.get_pump().get_quarantine().start_quarantine(/*is_restored=*/false);
   isolate_pump_with_thieves(1);
   pump.restart_node();
   mesh.run_for(120s);
@@ -189,16 +190,56 @@ TEST_F(SafeStartTest, EmptiedPumpWaitsForAMajorityOfItsListedControllers) {
   EXPECT_EQ(count_stored_messages(), 0);
 }
 
-TEST_F(SafeStartTest, NewFarmServesItsFirstControllerAndCallsItsRevocationsUnconfirmed) {
-  const NodeId first_id{100};
+TEST_F(SafeStartTest, NewFarmWaitsForAMajorityOfItsListedControllers) {
+  empty_pump({.provisioned_pumps = {
+                  {NodeId{100}, pump.id}, {NodeId{101}, pump.id}, {NodeId{102}, pump.id}}});
+  auto& first = mesh.add_device<NodeDevice>(NodeId{100}, {pump.id});
+  ASSERT_TRUE(first.get_node().send_message(pump.id, to_bytes("first")));
+  mesh.run_for(5min);
+  EXPECT_EQ(count_stored_messages(), 0);
+  mesh.add_device<NodeDevice>(NodeId{101}, {pump.id});
+  mesh.run_for(120s);
+  EXPECT_EQ(count_stored_messages(), 1);
+}
+
+TEST_F(SafeStartTest, NewFarmWithoutASiteListWaitsForTheQuorum) {
+  empty_pump({});
+  for (std::uint32_t index = 0; index < Quarantine::kWitnessQuorum; ++index) {
+    EXPECT_EQ(count_stored_messages(), 0) << index << " controllers";
+    auto& controller = mesh.add_device<NodeDevice>(NodeId{100 + index}, {pump.id});
+    ASSERT_TRUE(controller.get_node().send_message(pump.id, to_bytes("first")));
+    mesh.run_for(60s);
+  }
+  mesh.run_for(120s);
+  EXPECT_EQ(count_stored_messages(), Quarantine::kWitnessQuorum);
+}
+
+TEST_F(SafeStartTest, ConfirmedPumpConfirmsANewOne) {
+  empty_pump({});
+  mesh.add_device<NodeDevice>(NodeId{100}, {pump.id});
+  mesh.add_device<NodeDevice>(kSecondMeshPumpId, {NodeId{100}});
+  mesh.run_for(120s);
+  EXPECT_FALSE(get_quarantine().is_active());
+}
+
+TEST_F(SafeStartTest, PumpWhoseStoredControllersAreAllRevokedWaitsForItsListedOnes) {
+  create_farm(1);
+  ASSERT_TRUE(pump.get_node().submit_order(
+      mesh.authority.sign_revocation(std::array{controllers[0]->id})->bytes));
+  pump.restart_node();
+  auto& thief = mesh.add_device<NodeDevice>(NodeId{101}, {pump.id});
+  ASSERT_TRUE(thief.get_node().send_message(pump.id, to_bytes("stolen")));
+  mesh.run_for(5min);
+  EXPECT_EQ(count_stored_messages(), 1);
+
   get_quarantine().start_quarantine(
       /*is_restored=*/false,
-      {.provisioned_pumps = {{first_id, pump.id}, {NodeId{101}, pump.id}, {NodeId{102}, pump.id}}});
-  create_farm(1);
-  EXPECT_TRUE(get_quarantine().get_status().is_unconfirmed);
-  mesh.add_device<NodeDevice>(NodeId{101}, {pump.id});
-  mesh.run_for(60s);
-  EXPECT_FALSE(get_quarantine().get_status().is_unconfirmed);
+      {.provisioned_pumps = {{thief.id, pump.id}, {NodeId{102}, pump.id}, {NodeId{103}, pump.id}}});
+  mesh.run_for(5min);
+  EXPECT_EQ(count_stored_messages(), 1);
+  mesh.add_device<NodeDevice>(NodeId{102}, {pump.id});
+  mesh.run_for(120s);
+  EXPECT_FALSE(get_quarantine().is_active());
 }
 
 }  // namespace

@@ -84,12 +84,14 @@ TEST(AttackEffectTest, TrafficRecoversFromForgedSearchesAfterTheRevocation) {
       take_value_or_throw(parse_scenario(build_theft_scenario(Attack::kImpersonate)));
   scenario.traffic.commands_per_s = 4;
   SimulatedMesh mesh(scenario);
-  // Searches are encrypted, but no other packet has the size of a forged one.
+  // Searches are encrypted. A node sends one to several neighbours, and any other packet of the
+  // size of a forged one to a single next hop.
   const std::size_t search_body_size =
       sizeof(std::uint32_t) + encode_packet({.kind = PacketKind::kDownward, .search = 0}).size() +
       sizeof(Tag) + kTagBytes;
   std::size_t forged_count = 0;
   std::size_t relayed_count = 0;
+  std::map<NodeId, std::pair<NodeId, ScenarioTime>> last_frames;  // By source.
   mesh.simulation.set_drop_predicate([&](NodeId receiver, const Frame& frame) {
     if (frame.header.type != FrameType::kPacket || frame.body.size() != search_body_size) {
       return false;
@@ -97,7 +99,11 @@ TEST(AttackEffectTest, TrafficRecoversFromForgedSearchesAfterTheRevocation) {
     if (frame.header.source == kThief) {
       ++forged_count;
     } else if (receiver != kThief) {
-      ++relayed_count;
+      const ScenarioTime now = mesh.simulation.get_time();
+      const auto [last_receiver, last_time] =
+          std::exchange(last_frames[frame.header.source], {receiver, now});
+      if (last_receiver != kNoNode && last_receiver != receiver && now < last_time + 1s)
+        ++relayed_count;
     }
     return false;
   });

@@ -22,6 +22,8 @@ class NodeDevice final : public TestDevice, private Observer, private WallClock 
     if (identity.is_pump()) {
       pump_ = std::make_unique<PumpNode>(get_platform(), identity, mesh.settings, pump_store_,
                                          wall_clock, observer);
+      // As the operator does. A test of an empty pump's wait calls start_quarantine().
+      if (pump_->get_quarantine().has_started_empty()) pump_->get_quarantine().end_quarantine();
     } else {
       controller_ =
           std::make_unique<ControllerNode>(get_platform(), identity, mesh.settings, observer);

@@ -37,6 +37,7 @@ class HostRun final : private TimelineHandler {
     record_event(now, has_node_data ? HostEvent::Type::kBoot : HostEvent::Type::kEmptyBoot,
                  running_nodes);
     FIELDMESH_TRY(nodes_.start_nodes(running_nodes));
+    if (earlier_entries.empty()) nodes_.confirm_new_pumps();
     FIELDMESH_TRY(run_timeline(run_, clock_, loop_, *this));
     FIELDMESH_TRY(nodes_.fetch_statuses());  // Drains the sockets.
     record_event(clock_.get_time(), HostEvent::Type::kHeartbeat);

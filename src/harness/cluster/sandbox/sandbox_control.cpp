@@ -4,6 +4,7 @@
 #include <asio/read.hpp>
 #include <thread>
 
+#include "client/blocking_client.h"
 #include "client/socket_address.h"
 #include "harness/cluster/child_process.h"
 #include "harness/cluster/sandbox/supervisor.h"
@@ -12,6 +13,7 @@ namespace fieldmesh::cluster {
 namespace {
 
 constexpr Duration kStartupPollInterval = 10ms;
+constexpr std::chrono::milliseconds kConfirmationTimeout = 120s;
 
 /// Makes the supervisor apply the saved configuration. Returns nullopt if none is listening.
 std::optional<Result<>> notify_supervisor(const MeshDirectory& directory) {
@@ -60,6 +62,21 @@ Result<> start_sandbox(const MeshDirectory& directory, SandboxConfig config) {
     std::this_thread::sleep_for(kStartupPollInterval);
   }
   return make_failure("the mesh's supervisor failed to start; see {}", log_path.native());
+}
+
+Result<> confirm_new_pumps(const MeshDirectory& directory, const SandboxConfig& config) {
+  for (const SandboxNode& node : config.nodes) {
+    if (node.role != Role::kPump) continue;
+    client::BlockingClient pump;
+    const auto reply =
+        pump.call_method<client::Greeting>(kConfirmationTimeout, &client::NodeClient::connect,
+                                           directory.get_socket_path(node.id))
+            .and_then([&](const client::Greeting& /*greeting*/) {
+              return pump.send_requests(kConfirmationTimeout, {{{"method", "confirm_restore"}}})[0];
+            });
+    if (!reply) return make_failure("cannot confirm pump {}: {}", node.id, reply.error().message);
+  }
+  return {};
 }
 
 Result<> update_sandbox(const MeshDirectory& directory, const SandboxConfig& config) {

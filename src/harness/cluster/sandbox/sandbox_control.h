@@ -11,6 +11,10 @@ bool is_sandbox_running(const MeshDirectory& directory);
 /// stopped answers on its socket. After a failure, nothing runs.
 [[nodiscard]] Result<> start_sandbox(const MeshDirectory& directory, SandboxConfig config);
 
+/// Ends the wait for witnesses of each pump of a running sandbox that has just been created.
+[[nodiscard]] Result<> confirm_new_pumps(const MeshDirectory& directory,
+                                         const SandboxConfig& config);
+
 /// Saves and applies `config`. After a failure, the previous configuration is in effect.
 [[nodiscard]] Result<> update_sandbox(const MeshDirectory& directory, const SandboxConfig& config);
 

@@ -41,9 +41,7 @@ Result<std::vector<Site>> generate_sites(const harness::Scenario& scenario) {
   }
   StandbyMap standbys = scenario.field.has_standbys ? choose_standbys(sites, {}) : StandbyMap{};
   for (Site& site : sites) {
-    if (site.role != Role::kPump) continue;
-    site.standby_ids = standbys[site.id];
-    site.issue_day = to_issue_day(std::chrono::system_clock::now());
+    if (site.role == Role::kPump) site.standby_ids = standbys[site.id];
   }
   return sites;
 }
@@ -115,9 +113,7 @@ Result<SandboxConfig> import_sandbox(const MeshDirectory& directory,
       return make_input_error("node {} has no position; pass a --roster that has one", site.id);
     }
     const auto path = identity_directory / directory.get_identity_path(site.id).filename();
-    FIELDMESH_TRY_ASSIGN(Identity identity, load_identity(path));
-    // A sandbox is a new farm, whatever the age of its identities.
-    if (identity.is_pump()) identity.issue_day = to_issue_day(std::chrono::system_clock::now());
+    FIELDMESH_TRY_ASSIGN(const Identity identity, load_identity(path));
     FIELDMESH_TRY(
         add_sandbox_node(directory, config, identity, {site.position->x_m, site.position->y_m}));
   }
