@@ -30,6 +30,7 @@ std::string describe_status_entry(const client::Json& device, client::Timestamp 
   if (device.contains("battery_percent"))
     return fmt::format("{}: {}%", name, device.at("battery_percent").dump());
   if (!device.contains("closes_us")) return name;
+  if (device.at("closes_us").is_null()) return name + ": closes at an unknown time";
   const Duration remaining = client::decode_timestamp(device.at("closes_us")) - now;
   return name +
          (remaining > 0s ? ": closes within " + format_age(remaining) : ": due to be closed");

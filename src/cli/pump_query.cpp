@@ -13,15 +13,18 @@ void add_pump_query_options(CLI::App& command, PumpQueryOptions& options) {
 }
 
 Result<std::vector<Site>> start_pump_query(NodeConnection& connection,
-                                           const PumpQueryOptions& options) {
+                                           const PumpQueryOptions& options, bool needs_sites) {
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
   if (greeting.role != Role::kPump)
     return make_input_error("node {} is a controller; ask any pump", greeting.node);
   auto sites =
       connection.load_sites(options.site_list_path.value_or(connection.get_site_list_path()));
-  if (!sites)
-    return make_input_error("{}; pass the farm's site list with --sites", sites.error().message);
-  return sites;
+  if (sites) return sites;
+  const std::string message =
+      fmt::format("{}; pass the farm's site list with --sites", sites.error().message);
+  if (needs_sites || options.site_list_path) return make_input_error("{}", message);
+  fmt::print(stderr, "Warning: {}\n", message);
+  return std::vector<Site>{};
 }
 
 client::RequestSender make_request_sender(NodeConnection& connection) {

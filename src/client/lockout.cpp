@@ -5,6 +5,7 @@
 #include "client/revocations.h"
 #include "host/assignment_map.h"
 #include "host/text.h"
+#include "pump/silence_limits.h"
 
 namespace fieldmesh::client {
 namespace {
@@ -17,8 +18,7 @@ constexpr auto kLockoutPollInterval = 50ms;
 
 /// A pump that is in contact is always waited for, because it may hold an order or a controller.
 bool is_excused(const UnconfirmedDevice& device) {
-  return device.was_silent || (device.is_out_of_service && device.reason != Reason::kCounting &&
-                               device.reason != Reason::kRestored);
+  return device.was_silent || (device.is_out_of_service && !device.is_in_contact);
 }
 
 /// The unrevoked devices of one role, each of which is confirmed or not.
@@ -36,19 +36,14 @@ class Tally {
   void add_confirmed(NodeId id) {
     if (!revoked_ids_.contains(id)) devices_[id].reset();
   }
-  /// A confirmation, or a later contact, takes precedence.
+  /// A confirmation, or a later contact, takes precedence. Silence needs every source to agree.
   void add_unconfirmed(const UnconfirmedDevice& device) {
     if (revoked_ids_.contains(device.id)) return;
     auto& entry = devices_.try_emplace(device.id, device).first->second;
-    if (!entry || !device.last_seen_at) return;
+    if (!entry) return;
     const bool was_silent = entry->was_silent && device.was_silent;
     if (entry->last_seen_at < device.last_seen_at) entry = device;
     entry->was_silent = was_silent;
-  }
-  void clear_silence() {
-    for (auto& [id, device] : devices_) {
-      if (device) device->was_silent = false;
-    }
   }
   UnconfirmedDevice* find_unconfirmed(NodeId id) {
     const auto entry = devices_.find(id);
@@ -71,14 +66,9 @@ class Tally {
   std::map<NodeId, std::optional<UnconfirmedDevice>> devices_;
 };
 
-/// Returns when the first pump stored the asked pump's state, if any knows.
-std::optional<Timestamp> find_order_time(const PumpSummaries& summaries) {
-  std::optional<Timestamp> time;
-  for (const PumpSummary& pump : summaries.pumps) {
-    if (pump.has_state && pump.state_changed_at)
-      time = std::min(time.value_or(Timestamp::max()), *pump.state_changed_at);
-  }
-  return time;
+/// The parameter `devices`, by which the pump judges silence at the order that revoked them.
+Json encode_query(const LockoutQuery& query) {
+  return {{"devices", fmt::format("{}", fmt::join(query.required_ids, " "))}};
 }
 
 bool is_challenge_open(const PumpSummaries& summaries, const PumpSummary& pump) {
@@ -93,40 +83,33 @@ bool is_recently_heard(const PumpSummaries& summaries, const PumpSummary& pump,
           pump.heard_at >= window.start - summaries.timeout);
 }
 
-/// True if the table of `pump` has every contact of the silence time before the order.
-bool has_listened_before_order(const PumpSummaries& summaries, const PumpSummary& pump) {
-  return pump.has_state && pump.has_table && pump.listening_since &&
-         *pump.listening_since + summaries.silence_time <= find_order_time(summaries);
-}
-
 /// Returns nullopt if `pump` has confirmed, however long ago.
 std::optional<UnconfirmedDevice> judge_pump(const PumpSummaries& summaries, const PumpSummary& pump,
                                             const QuestionWindow& window) {
   const std::optional<Timestamp> heard_at = summaries.to_timestamp(pump.heard_at);
   const bool is_overdue = pump.challenged_at && !is_challenge_open(summaries, pump) &&
                           !is_recently_heard(summaries, pump, window);
-  if (pump.unreachable_since || !pump.has_summary || is_overdue) {
-    const bool was_silent =
-        pump.unreachable_since &&
-        summaries.to_timestamp(pump.unreachable_since) < find_order_time(summaries);
-    return UnconfirmedDevice{{pump.id}, Reason::kUnreachable, heard_at, kNoNode, was_silent};
-  }
+  if (pump.unreachable_since || !pump.has_summary || is_overdue)
+    return UnconfirmedDevice{{pump.id}, Reason::kUnreachable, heard_at, kNoNode, pump.was_silent};
+  const auto make_awaited_pump = [&pump](Reason reason, std::optional<Timestamp> time = {}) {
+    UnconfirmedDevice device{{pump.id}, reason, time};
+    device.is_in_contact = true;
+    return device;
+  };
   if (&pump == &summaries.pumps.front() && summaries.may_be_behind)
-    return UnconfirmedDevice{{pump.id}, Reason::kRestored};
-  if (!pump.has_state) return UnconfirmedDevice{{pump.id}, Reason::kOtherState, heard_at};
-  if (!pump.has_table || !pump.has_checked_table)
-    return UnconfirmedDevice{{pump.id}, Reason::kCounting};
+    return make_awaited_pump(Reason::kRestored);
+  if (!pump.has_state) return make_awaited_pump(Reason::kOtherState, heard_at);
+  if (!pump.has_table || !pump.has_checked_table) return make_awaited_pump(Reason::kCounting);
   return std::nullopt;
 }
 
-/// `is_pump_silent` means that `pump` was silent before the order.
 Result<> count_controllers(const RequestSender& send_request, const PumpSummaries& summaries,
-                           const PumpSummary& pump, bool is_pump_silent, Tally& controllers) {
+                           const PumpSummary& pump, const LockoutQuery& query, Tally& controllers) {
   const std::optional<Timestamp> heard_at = summaries.to_timestamp(pump.heard_at);
-  const std::optional<Timestamp> order_time = find_order_time(summaries);
-  const bool has_listened = has_listened_before_order(summaries, pump);
+  const bool is_pump_silent = pump.was_silent && pump.is_informed;
   for (Json first_id = 1; !first_id.is_null();) {
-    const Json request{{"method", "summary"}, {"pump", pump.id}, {"first", first_id}};
+    Json request = encode_query(query);
+    request.update({{"method", "summary"}, {"pump", pump.id}, {"first", first_id}});
     FIELDMESH_TRY_ASSIGN(const Json page, send_request(request));
     const bool is_current = page.at("summary_digest") == summaries.state_digest;
     for (const Json& range : page.at("confirmed")) {
@@ -139,13 +122,14 @@ Result<> count_controllers(const RequestSender& send_request, const PumpSummarie
         }
       }
     }
+    const std::set<NodeId> silent_ids = page.at("silent");
     for (const Json& entry : page.at("unconfirmed")) {
-      const Timestamp last_seen_at = decode_timestamp(entry.at(1));
-      const bool was_silent =
-          is_pump_silent ||
-          (is_current && has_listened && last_seen_at + summaries.silence_time < order_time);
-      controllers.add_unconfirmed(
-          {{entry.at(0).get<NodeId>()}, Reason::kOtherState, last_seen_at, pump.id, was_silent});
+      const NodeId id = entry.at(0);
+      controllers.add_unconfirmed({{id},
+                                   Reason::kOtherState,
+                                   decode_optional_timestamp(entry.at(1)),
+                                   pump.id,
+                                   silent_ids.contains(id)});
     }
     first_id = page.at("next");
   }
@@ -153,7 +137,7 @@ Result<> count_controllers(const RequestSender& send_request, const PumpSummarie
 }
 
 /// Adds the devices that the pump remembers and that no summary lists any more. Returns
-/// Lockout::has_dropped_devices.
+/// Lockout::has_dropped_devices. `informed_pump_ids` has kNoNode if every pump is informed.
 Result<bool> count_heard_devices(const RequestSender& send_request, const std::vector<Site>& sites,
                                  const std::set<NodeId>& informed_pump_ids, Tally& pumps,
                                  Tally& controllers) {
@@ -174,9 +158,9 @@ Result<bool> count_heard_devices(const RequestSender& send_request, const std::v
       const NodeId reporter = entry.at(1).is_null() ? kNoNode : entry.at(1).get<NodeId>();
       const auto listed = listed_roles.find(id);
       if (listed != listed_roles.end() && listed->second == Role::kPump) {
-        pumps.add_unconfirmed({{id}, Reason::kUnreachable});
-      } else if (listed != listed_roles.end() ||
-                 (reporter != kNoNode && !replaced_ids.contains(reporter))) {
+        if (!pumps.contains(id)) pumps.add_unconfirmed({{id}, Reason::kUnreachable});
+      } else if (!pumps.contains(id) &&
+                 (listed != listed_roles.end() || !replaced_ids.contains(reporter))) {
         // A stolen pump may have invented any other id. A list that has replaced the reporter is
         // newer than the report, so it has every genuine one.
         controllers.add_unconfirmed(
@@ -197,21 +181,16 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
   Tally controllers(revoked_ids);
   // The pumps that can tell that a controller which they have never heard was silent.
   std::set<NodeId> informed_pump_ids;
-  // Any pump may have heard a controller, as its standby or former owner, and lost that record.
-  bool may_lack_contact = false;
+  if (summaries.has_all_contacts && summaries.pumps.front().is_informed)
+    informed_pump_ids.insert(kNoNode);
   for (const PumpSummary& pump : summaries.pumps) {
-    const auto unconfirmed = judge_pump(summaries, pump, window);
-    const bool is_silent = unconfirmed && unconfirmed->was_silent;
-    if (unconfirmed) {
+    if (const auto unconfirmed = judge_pump(summaries, pump, window)) {
       pumps.add_unconfirmed(*unconfirmed);
     } else {
       pumps.add_confirmed(pump.id);
     }
-    if (is_silent || (!unconfirmed && has_listened_before_order(summaries, pump)))
-      informed_pump_ids.insert(pump.id);
-    else if (!unconfirmed && !revoked_ids.contains(pump.id))
-      may_lack_contact = true;
-    FIELDMESH_TRY(count_controllers(send_request, summaries, pump, is_silent, controllers));
+    if (pump.is_informed) informed_pump_ids.insert(pump.id);
+    FIELDMESH_TRY(count_controllers(send_request, summaries, pump, query, controllers));
   }
   FIELDMESH_TRY_ASSIGN(
       const bool has_dropped_devices,
@@ -220,6 +199,7 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
   const NodeId own_id = summaries.pumps.front().id;
   Lockout lockout{.time = summaries.time,
                   .epoch = revocations.at("epoch"),
+                  .names_devices = !query.required_ids.empty(),
                   .is_pump_revoked = revoked_ids.contains(own_id),
                   .has_dropped_devices = has_dropped_devices};
   const AssignmentMap assignments = parse_assignments(revocations.at("assignments"));
@@ -237,18 +217,17 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
     }
     const NodeId pump_id =
         site.role == Role::kPump ? kNoNode : resolve_pump(assignments, site.id, site.pump_id);
-    tally.add_unconfirmed({{site.id},
-                           Reason::kNeverSeen,
-                           std::nullopt,
-                           pump_id,
-                           informed_pump_ids.contains(pump_id)});
-    if (UnconfirmedDevice* device = tally.find_unconfirmed(site.id)) {
-      device->is_out_of_service = site.is_out_of_service;
-      // Its own pump may have heard it lately, and be revoked or have lost its disk since.
-      if (site.role != Role::kPump) device->was_silent &= informed_pump_ids.contains(pump_id);
+    // A controller's own pump may have heard it lately, and be revoked since.
+    if (site.role != Role::kPump || !tally.contains(site.id)) {
+      tally.add_unconfirmed({{site.id},
+                             Reason::kNeverSeen,
+                             std::nullopt,
+                             pump_id,
+                             pump_id != kNoNode && informed_pump_ids.contains(pump_id)});
     }
+    if (UnconfirmedDevice* device = tally.find_unconfirmed(site.id))
+      device->is_out_of_service = site.is_out_of_service;
   }
-  if (may_lack_contact) controllers.clear_silence();
   lockout.has_site_list = names.contains(own_id);
   lockout.pump_count = pumps.size();
   lockout.controller_count = controllers.size();
@@ -271,6 +250,17 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
     if (!revoked_ids.contains(id)) lockout.required_not_revoked.push_back({id, names[id]});
   }
   return lockout;
+}
+
+/// True if the answer excuses devices that a partition may have cut off. An order that has just
+/// crossed a heal is ahead of them, and of the evidence of when it was submitted.
+bool has_regional_silence(const Lockout& lockout) {
+  const auto is_only_silent = [](const UnconfirmedDevice& device) {
+    return device.was_silent && !device.is_out_of_service;
+  };
+  return std::ranges::any_of(lockout.unconfirmed_pumps, &UnconfirmedDevice::was_silent) ||
+         is_regional_silence(std::ranges::count_if(lockout.unconfirmed_controllers, is_only_silent),
+                             lockout.controller_count);
 }
 
 /// Names the first device.
@@ -374,8 +364,9 @@ Verdict make_verdict(const Lockout& lockout) {
     return {
         "All reachable",
         fmt::format("Every reachable device has {}. Not confirmed, but out of service or "
-                    "already silent before the order: {}.",
+                    "already silent before the {}order: {}.",
                     revoked.empty() ? "the current key" : "locked out " + describe_devices(revoked),
+                    lockout.names_devices ? "" : "latest ",
                     count_unconfirmed(lockout, /*are_excused=*/true))};
   }
   if (const std::string counts = count_unconfirmed(lockout, /*are_excused=*/false);
@@ -400,49 +391,67 @@ QuestionWindow LockoutWatcher::update_window(const PumpSummaries& summaries) {
 
 Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   FIELDMESH_TRY_ASSIGN(const Json revocations, fetch_revocations(send_request));
-  FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries, fetch_summaries(send_request));
+  FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries, fetch_summaries(send_request, encode_query(query_)));
   const QuestionWindow window = update_window(summaries);
+  QuestionWindow contact_window = window;
   counted_revision_ = summaries.revision;
-  counted_at_ = summaries.uptime;
+  recount_at_ = summaries.uptime + summaries.timeout;
   FIELDMESH_TRY_ASSIGN(Lockout lockout,
                        count_devices(send_request, sites_, query_, revocations, summaries, window));
+  if (lockout.is_final() && has_regional_silence(lockout)) {
+    if (summaries.uptime < summaries.settled_at) {
+      recount_at_ = std::min(recount_at_, summaries.settled_at);
+      for (auto* devices : {&lockout.unconfirmed_pumps, &lockout.unconfirmed_controllers}) {
+        for (UnconfirmedDevice& device : *devices) device.was_silent = false;
+      }
+      lockout.is_pending = !lockout.is_final();
+      if (lockout.is_pending) return lockout;
+    } else {
+      contact_window = {std::max(window.start, summaries.settled_at)};
+    }
+  }
+  const bool is_early = summaries.uptime < started_at_.value() + 2 * summaries.timeout;
   // A pump that has just started is still asking the others.
-  lockout.is_pending = summaries.uptime < started_at_.value() + 2 * summaries.timeout &&
-                       std::ranges::any_of(summaries.pumps, [&](const PumpSummary& pump) {
+  lockout.is_pending = is_early && std::ranges::any_of(summaries.pumps, [&](const PumpSummary& pump) {
                          return !pump.heard_at && !pump.unreachable_since &&
                                 (!pump.challenged_at || is_challenge_open(summaries, pump));
                        });
   // A pump that has just been cut off may have missed an order.
   const bool needs_contact = lockout.is_final() || lockout.is_pending || has_challenged_;
+  bool is_challenge_due = lockout.is_pending;
   for (const PumpSummary& pump : summaries.pumps) {
-    if (!needs_contact || judge_pump(summaries, pump, window) ||
-        is_recently_heard(summaries, pump, window))
+    const bool is_heard = is_recently_heard(summaries, pump, contact_window);
+    if (!needs_contact || judge_pump(summaries, pump, window) || (is_heard && pump.has_same_devices))
       continue;
     lockout.unconfirmed_pumps.push_back({{pump.id}, Reason::kCounting});
-    lockout.is_pending = true;
+    is_challenge_due = true;
+    // Each answer names only a few of the devices that the other pump lacks.
+    lockout.is_pending |=
+        is_heard ? is_early : !pump.challenged_at || is_challenge_open(summaries, pump);
   }
   has_challenged_ = lockout.is_pending;
-  if (lockout.is_pending)
-    FIELDMESH_TRY(fetch_summaries(send_request, {{"challenge_before_ms", window.start.count()}}));
+  if (is_challenge_due)
+    FIELDMESH_TRY(fetch_summaries(send_request, {{"challenge_before_ms", contact_window.start.count()}}));
   return lockout;
 }
 
 Result<std::optional<Lockout>> LockoutWatcher::poll_final_answer(
     const RequestSender& send_request) {
-  FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries,
-                       fetch_summaries(send_request, {{"cached", true}}));
+  Json parameters = encode_query(query_);
+  parameters["cached"] = true;
+  FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries, fetch_summaries(send_request, parameters));
   const QuestionWindow window = update_window(summaries);
   const auto is_awaited = [&](const PumpSummary& pump) {
     const auto device = judge_pump(summaries, pump, window);
     if (!device) {
       return pump.challenged_at >= window.start && !is_recently_heard(summaries, pump, window);
     }
-    if (device->was_silent) return false;
+    if (device->was_silent || device->is_in_contact) return device->is_in_contact;
     const auto site = std::ranges::find(sites_, pump.id, &Site::id);
     return site == sites_.end() || !site->is_out_of_service;
   };
   const bool is_unchanged =
-      counted_revision_ == summaries.revision && summaries.uptime < counted_at_ + summaries.timeout;
+      counted_revision_ == summaries.revision && summaries.uptime < recount_at_;
   if (summaries.epoch < query_.min_epoch || is_unchanged ||
       std::ranges::any_of(summaries.pumps, is_awaited))
     return std::nullopt;
@@ -480,8 +489,7 @@ Result<std::set<NodeId>> list_heard_ids(const RequestSender& send_request) {
   Tally devices(revoked_ids);
   for (const PumpSummary& pump : summaries.pumps) {
     devices.add_confirmed(pump.id);
-    FIELDMESH_TRY(
-        count_controllers(send_request, summaries, pump, /*is_pump_silent=*/false, devices));
+    FIELDMESH_TRY(count_controllers(send_request, summaries, pump, {}, devices));
   }
   FIELDMESH_TRY(count_heard_devices(send_request, {}, {}, devices, devices));
   return devices.list_ids();

@@ -36,11 +36,15 @@ struct UnconfirmedDevice : NamedDevice {
   /// No pump had heard it for longer than its keepalive interval when the order arrived.
   bool was_silent = false;
   bool is_out_of_service = false;
+  /// Pumps only.
+  bool is_in_contact = false;
 };
 
 struct Lockout {
   Timestamp time;  // On the pump's clock.
   Epoch epoch{};
+  /// Silence is then judged at the order that revoked them, and otherwise at the latest one.
+  bool names_devices = false;
   bool is_pump_revoked = false;
   bool has_site_list = false;
   /// Another pump has reported more devices than this one stores.
@@ -121,9 +125,9 @@ class LockoutWatcher {
   Uptime polled_at_{};
   /// The last answer was pending, so the next one waits for the same challenge.
   bool has_challenged_ = false;
-  /// The revision and the time at which poll_answer() last counted.
+  /// The revision that poll_answer() last counted, and when the result may change without another.
   std::optional<std::uint64_t> counted_revision_;
-  Uptime counted_at_{};
+  Uptime recount_at_{};
 };
 
 /// Polls until the answer is not pending.

@@ -21,9 +21,10 @@ struct PumpSummary {
   bool has_state = false;
   bool has_table = false;
   bool has_checked_table = false;
-  /// As in Summary.
-  std::optional<Timestamp> state_changed_at;
-  std::optional<Timestamp> listening_since;
+  bool has_same_devices = false;
+  /// As in SilenceProof.
+  bool was_silent = false;
+  bool is_informed = false;
   /// As in PumpContact.
   std::optional<Uptime> heard_at;
   std::optional<Uptime> challenged_at;
@@ -36,8 +37,10 @@ struct PumpSummaries {
   Uptime uptime{};
   /// The longest time that the answer to a challenge takes.
   std::chrono::milliseconds timeout{};
-  /// The longest time between the segments of a controller that reaches its pump.
-  std::chrono::milliseconds silence_time{};
+  /// Until then, devices that a healed partition had cut off may still appear.
+  Uptime settled_at{};
+  /// SilenceProof::is_complete.
+  bool has_all_contacts = false;
   std::uint64_t revision = 0;
   Epoch epoch{};
   std::string state_digest;
@@ -52,6 +55,10 @@ struct PumpSummaries {
 
 inline Timestamp decode_timestamp(const Json& json) {
   return Timestamp{Timestamp::duration{json.get<std::int64_t>()}};
+}
+
+inline std::optional<Timestamp> decode_optional_timestamp(const Json& json) {
+  return json.is_null() ? std::nullopt : std::optional(decode_timestamp(json));
 }
 
 /// `parameters` are those of the method.

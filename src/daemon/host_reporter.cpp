@@ -1,64 +1,29 @@
 #include "daemon/host_reporter.h"
 
+#include <spdlog/spdlog.h>
+
 #include <sstream>
 
-#include "host/json_document.h"
+#include "daemon/contact_file.h"
 
 namespace fieldmesh::daemon {
 namespace {
 
 /// The station reports every few seconds.
 constexpr Duration kAlarmReportTimeout = 2min;
-
-constexpr DocumentFormat kSnapshotFormat{"fieldmesh-contacts", 1};
-
-ContactSnapshot parse_snapshot(nlohmann::ordered_json& document) {
-  const auto parse_time = [](const nlohmann::ordered_json& json) {
-    return WallTime{WallTime::duration{json.get<std::int64_t>()}};
-  };
-  ContactSnapshot snapshot{parse_hex_field<StateDigest>(document, "state_digest"),
-                           parse_time(document.at("ordered_ms")),
-                           parse_time(document.at("listening_since_ms"))};
-  for (const auto& entry : document.at("controllers")) {
-    const NodeId id{entry.at(0).get<std::uint32_t>()};
-    if (id > NodeId{kMaxNodeId} ||
-        (!snapshot.controllers.empty() && id <= snapshot.controllers.back().id))
-      throw std::invalid_argument("the ids in controllers must be valid and ascend");
-    snapshot.controllers.push_back(TableEntry::make_unconfirmed(id, parse_time(entry.at(1))));
-  }
-  for (const auto& entry : document.at("silent_pumps"))
-    snapshot.silent_pumps[NodeId{entry.at(0).get<std::uint32_t>()}] = parse_time(entry.at(1));
-  return snapshot;
-}
-
-auto get_distinguishing_fields(const ContactSnapshot& snapshot) {
-  return std::tie(snapshot.digest, snapshot.ordered_at, snapshot.silent_pumps);
-}
-
-std::string encode_snapshot(const ContactSnapshot& snapshot) {
-  auto document = create_document(kSnapshotFormat);
-  document["state_digest"] = encode_hex(snapshot.digest);
-  document["ordered_ms"] = snapshot.ordered_at.time_since_epoch().count();
-  document["listening_since_ms"] = snapshot.listening_since.time_since_epoch().count();
-  const auto add_entry = [&document](const char* list, NodeId id, WallTime time) {
-    document[list].push_back({to_underlying(id), time.time_since_epoch().count()});
-  };
-  document["controllers"] = document["silent_pumps"] = nlohmann::ordered_json::array();
-  for (const TableEntry& entry : snapshot.controllers)
-    add_entry("controllers", entry.id, entry.get_last_seen_time());
-  for (const auto& [id, time] : snapshot.silent_pumps) add_entry("silent_pumps", id, time);
-  return document.dump() + '\n';
-}
+/// The summaries of a rotation each change the snapshot, and must not wait for a sync of it.
+constexpr Duration kSnapshotSaveInterval = 2s;
 
 }  // namespace
 
-HostReporter::HostReporter(PumpNode& node, const std::filesystem::path& data_directory)
+HostReporter::HostReporter(PumpNode& node, const std::filesystem::path& data_directory, const FarmRecords& records)
     : node_(node), snapshot_path_(data_directory / "contacts.json") {
-  if (auto snapshot = load_document(snapshot_path_, kSnapshotFormat, parse_snapshot)) {
-    saved_fields_ = get_distinguishing_fields(*snapshot);
-    node.get_summary_exchange().get_publisher().restore_snapshot(*std::move(snapshot));
-  }
+  if (auto snapshot = load_contact_file(snapshot_path_))
+    node.get_summary_exchange().get_contacts().restore_snapshot(*std::move(snapshot));
+  set_site_list(records);
 }
+
+HostReporter::~HostReporter() { save_snapshot(); }
 
 Json HostReporter::report_alarms(Request& request) {
   std::istringstream words(request.take_required<std::string>("codes"));
@@ -76,17 +41,34 @@ Json HostReporter::report_alarms(Request& request) {
   return Json::object();
 }
 
+void HostReporter::set_site_list(const FarmRecords& records) {
+  std::set<NodeId> listed_ids = records.spare_ids;
+  for (const auto& [id, pump_id] : records.provisioned_pumps) listed_ids.insert({id, pump_id});
+  node_.get_summary_exchange().set_site_list(std::move(listed_ids), records.revoked_ids);
+}
+
 void HostReporter::update_status(std::optional<Bytes<4>> site_list_revision) {
   SummaryExchange& exchange = node_.get_summary_exchange();
   status_.site_list_revision = site_list_revision;
   if (exchange.get_time() >= alarms_expire_at_) status_.alarms.reset();
   exchange.get_publisher().set_host_status(status_);
 
-  const std::optional<ContactSnapshot>& snapshot = exchange.get_publisher().get_snapshot();
-  if (!snapshot || saved_fields_ == get_distinguishing_fields(*snapshot)) return;
-  saved_fields_ = get_distinguishing_fields(*snapshot);
-  // Without the file, no device counts as silent before the order after a restart.
-  std::ignore = write_file_atomically(snapshot_path_, encode_snapshot(*snapshot));
+  if (exchange.get_time() >= save_at_) save_snapshot();
+}
+
+void HostReporter::save_snapshot() {
+  SummaryExchange& exchange = node_.get_summary_exchange();
+  ContactRecorder& contacts = exchange.get_contacts();
+  if (!contacts.get_snapshot() || saved_revision_ == contacts.get_revision()) return;
+  contacts.index_revocations();
+  save_at_ = exchange.get_time() + kSnapshotSaveInterval;
+  const Result<> result = save_contact_file(snapshot_path_, contacts.get_snapshot().value());
+  if (result) {
+    saved_revision_ = contacts.get_revision();
+  } else if (!has_save_failed_) {
+    spdlog::warn("{}; retrying", result.error().message);
+  }
+  has_save_failed_ = !result;
 }
 
 }  // namespace fieldmesh::daemon

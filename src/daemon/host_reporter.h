@@ -1,4 +1,4 @@
-// Gives a pump's summary what only its host knows: the alarms of its station, the revision of its
+// Gives a pump's summary what only its host knows: the alarms of its station, its
 // site list, and the ContactSnapshot of an earlier boot.
 #pragma once
 
@@ -11,17 +11,25 @@ namespace fieldmesh::daemon {
 
 class HostReporter {
  public:
-  HostReporter(PumpNode& node, const std::filesystem::path& data_directory);
+  HostReporter(PumpNode& node, const std::filesystem::path& data_directory, const FarmRecords& records);
+  HostReporter(const HostReporter&) = delete;
+  HostReporter& operator=(const HostReporter&) = delete;
+  ~HostReporter();
 
   /// The method `report_alarms`. Throws RequestFailure if `request` is invalid.
   Json report_alarms(Request& request);
+  void set_site_list(const FarmRecords& records);
   void update_status(std::optional<Bytes<4>> site_list_revision);
 
  private:
+  /// Does nothing if the file is current. After a failure it stays due.
+  void save_snapshot();
+
   PumpNode& node_;
   std::filesystem::path snapshot_path_;
-  /// The fields that tell the saved snapshot from a later one.
-  std::tuple<StateDigest, WallTime, std::map<NodeId, WallTime>> saved_fields_;
+  std::uint64_t saved_revision_ = 0;
+  Instant save_at_{};
+  bool has_save_failed_ = false;
   HostStatus status_;
   Instant alarms_expire_at_{};
 };

@@ -35,6 +35,7 @@ class PumpRole final : public NodeRole {
         store_(std::move(database), wall_clock_),
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
               context.observer),
+        host_reporter_(node_, directory_.get_database_path().parent_path(), records),
         commands_(node_, store_, wall_clock_, started_at, max_open_count),
         restore_(directory_, store_, node_, commands_, is_replaced, context.identity,
                  std::move(records)) {}
@@ -98,7 +99,9 @@ class PumpRole final : public NodeRole {
  private:
   void update_listed_pumps() {
     FarmRecords records = site_list_.load_changed_records();
-    if (!records.provisioned_pumps.empty()) node_.update_listed_pumps(records.provisioned_pumps);
+    if (records.provisioned_pumps.empty()) return;
+    node_.update_listed_pumps(records.provisioned_pumps);
+    host_reporter_.set_site_list(records);
   }
 
   Json list_controllers(Request& request) const {
@@ -185,9 +188,9 @@ class PumpRole final : public NodeRole {
   ExpiryConverter wall_clock_;
   SqlitePumpStore store_;
   PumpNode node_;
+  HostReporter host_reporter_;
   CommandMethods commands_;
   RestoreHandler restore_;
-  HostReporter host_reporter_{node_, directory_.get_database_path().parent_path()};
 };
 
 }  // namespace

@@ -1,6 +1,10 @@
 #include "daemon/summary_methods.h"
 
+#include <charconv>
+#include <sstream>
+
 #include "client/firmware_progress.h"
+
 namespace fieldmesh::daemon {
 namespace {
 
@@ -11,28 +15,48 @@ Json encode_uptime(std::optional<Instant> time) {
   return time ? Json(time->time_since_epoch() / 1ms) : Json();
 }
 
-/// `time` is on the clock of the pump of `report`.
-std::int64_t encode_peer_time(const PumpReport& report, WallTime time) {
-  return client::to_microseconds(time + report.clock_offset);
+/// `offset` converts `time` to the clock of this pump.
+Json encode_peer_time(std::optional<WallTime::duration> offset, WallTime time) {
+  return offset ? Json(client::to_microseconds(time + *offset)) : Json();
 }
 
-Json encode_report(const PumpReport& report) {
-  const auto encode_time = [&report](std::optional<WallTime> time) {
-    return time ? Json(encode_peer_time(report, *time)) : Json();
-  };
+Json encode_report(const PumpReport& report, const SilenceProof& proof) {
+  const std::optional<OrderEvidence>& evidence = report.evidence;
+  const auto& offset = report.table_clock_offset;
   return {{"pump", report.pump_id},
           {"state_digest", report.digest ? Json(encode_hex(*report.digest)) : Json()},
           {"summary_digest", encode_hex(report.table_digest)},
-          {"state_changed_us", encode_time(report.state_changed_at)},
+          {"state_changed_us", evidence ? encode_peer_time(offset, evidence->ordered_at) : Json()},
           {"heard_ms", encode_uptime(report.heard_at)},
           {"table_received_ms", encode_uptime(report.table_received_at)},
           {"challenged_ms", encode_uptime(report.challenged_at)},
           {"unreachable_ms", encode_uptime(report.unreachable_since)},
-          {"listening_since_us", encode_time(report.listening_since)},
-          {"has_checked_table", report.has_checked_table}};
+          {"listening_since_us",
+           evidence ? encode_peer_time(offset, evidence->ordered_at - evidence->listening_time)
+                    : Json()},
+          {"has_checked_table", report.has_checked_table},
+          {"has_same_devices", report.has_same_devices},
+          {"silent_before_order", proof.silent_pump_ids.contains(report.pump_id)},
+          {"informed", proof.is_informed(report.pump_id)}};
+}
+
+/// Takes the parameter `devices`.
+std::vector<NodeId> take_revoked_ids(Request& request) {
+  std::istringstream words(request.take_optional<std::string>("devices").value_or(""));
+  std::vector<NodeId> ids;
+  bool is_valid = true;
+  for (std::string word; words >> word;) {
+    std::uint32_t id = 0;
+    const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), id);
+    is_valid &= error == std::errc{} && end == word.data() + word.size() && id <= kMaxNodeId;
+    ids.push_back(NodeId{id});
+  }
+  if (!is_valid) throw RequestFailure(kBadRequest, "devices must be ids, separated by spaces");
+  return ids;
 }
 
 Json list_summaries(const SummarizedPump& pump, Request& request) {
+  const std::vector<NodeId> revoked_ids = take_revoked_ids(request);
   const auto challenge_time = request.take_optional<std::uint64_t>("challenge_before_ms");
   const bool is_cached = request.take_optional<bool>("cached").value_or(false);
   request.reject_unknown_fields();
@@ -44,13 +68,17 @@ Json list_summaries(const SummarizedPump& pump, Request& request) {
         Instant{std::chrono::milliseconds(std::min(*challenge_time, uptime_ms))});
   if (!is_cached) exchange.get_publisher().refresh_table();
   exchange.refresh_reports();
+  const SilenceProof proof = exchange.prove_silence(revoked_ids);
   Json pumps = Json::array();
-  for (const PumpReport* report : exchange.list_reports()) pumps.push_back(encode_report(*report));
+  for (const PumpReport* report : exchange.list_reports())
+    pumps.push_back(encode_report(*report, proof));
   const RevocationLog& revocations = pump.revocations;
   return {{"time_us", client::to_microseconds(exchange.get_wall_time())},
           {"uptime_ms", uptime_ms},
           {"timeout_ms", exchange.get_challenge_timeout() / 1ms},
           {"silence_ms", kControllerSilenceTime / 1ms},
+          {"settled_ms", encode_uptime(exchange.get_contacts().get_settle_time())},
+          {"has_all_contacts", proof.is_complete},
           {"revision", exchange.get_revision()},
           {"pump", pumps.front().at("pump")},
           {"epoch", revocations.get_state().epoch},
@@ -101,15 +129,21 @@ std::pair<std::span<const TableEntry>, std::optional<NodeId>> select_table_page(
 Json read_summary_page(const SummarizedPump& pump, Request& request) {
   const PumpReport& report = find_pump_report(pump, request.take_required<NodeId>("pump"));
   const NodeId first_id = request.take_optional<NodeId>("first").value_or(kNoNode);
+  const std::vector<NodeId> revoked_ids = take_revoked_ids(request);
   request.reject_unknown_fields();
 
+  pump.exchange.refresh_reports();
+  const SilenceProof proof = pump.exchange.prove_silence(revoked_ids);
   const auto [entries, next_id] = select_table_page(report.controllers, first_id, kPageEntryCount);
   std::vector<std::pair<std::uint32_t, std::uint32_t>> confirmed;
   Json unconfirmed = Json::array();
+  std::vector<NodeId> silent_ids;
   for (const TableEntry& entry : entries) {
     const std::uint32_t id = to_underlying(entry.id);
     if (!entry.is_confirmed()) {
-      unconfirmed.push_back({id, encode_peer_time(report, entry.get_last_seen_time())});
+      unconfirmed.push_back(
+          {id, encode_peer_time(report.table_clock_offset, entry.get_last_seen_time())});
+      if (proof.was_silent(report.pump_id, entry)) silent_ids.push_back(entry.id);
     } else if (!confirmed.empty() && confirmed.back().second + 1 == id) {
       confirmed.back().second = id;
     } else {
@@ -119,6 +153,7 @@ Json read_summary_page(const SummarizedPump& pump, Request& request) {
   return {{"summary_digest", encode_hex(report.table_digest)},
           {"confirmed", confirmed},
           {"unconfirmed", std::move(unconfirmed)},
+          {"silent", silent_ids},
           {"next", next_id ? Json(*next_id) : Json()}};
 }
 
@@ -127,6 +162,7 @@ Json read_pump_status(const SummarizedPump& pump, Request& request) {
   const NodeId first_id = request.take_optional<NodeId>("first").value_or(kNoNode);
   request.reject_unknown_fields();
 
+  pump.exchange.refresh_reports();
   pump.exchange.refresh_status(pump_id);
   const PumpReport& report = find_pump_report(pump, pump_id);
   if (!report.status) return {{"status_ms", nullptr}, {"next", nullptr}};
@@ -153,8 +189,8 @@ Json read_pump_status(const SummarizedPump& pump, Request& request) {
     Json& entries = result[name] = Json::array();
     for (const TableEntry& entry : select_table_page(*table, first_id, kPageEntryCount).first) {
       if (entry.id >= end_id) break;
-      entries.push_back({entry.id, has_times ? encode_peer_time(report, entry.get_last_seen_time())
-                                             : std::int64_t{entry.value}});
+      entries.push_back({entry.id, has_times ? encode_peer_time(report.clock_offset, entry.get_last_seen_time())
+                                             : Json(entry.value)});
     }
   }
   return result;

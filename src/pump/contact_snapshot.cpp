@@ -4,6 +4,12 @@
 
 namespace fieldmesh {
 
+WallTime ContactSnapshot::find_first_order_time() const {
+  WallTime time = earliest_at;
+  for (const auto& [id, order] : peer_orders) time = std::min(time, order.earliest_at);
+  return time;
+}
+
 ConfirmationTable restore_contacts(const ConfirmationTable& table,
                                    const ContactSnapshot& snapshot) {
   ConfirmationTable merged;
@@ -11,8 +17,12 @@ ConfirmationTable restore_contacts(const ConfirmationTable& table,
                          &TableEntry::id, &TableEntry::id);
   for (TableEntry& entry : merged) {
     if (entry.is_confirmed()) continue;
-    if (const TableEntry* earlier = find_table_entry(snapshot.controllers, entry.id))
-      entry.value = std::max(entry.value, earlier->value);
+    const TableEntry* earlier = find_table_entry(snapshot.controllers, entry.id);
+    // A controller that the snapshot lacks was first heard after the order.
+    entry.value = earlier != nullptr
+                      ? earlier->value
+                      : std::max(entry.value,
+                                 TableEntry::make_unconfirmed(entry.id, snapshot.ordered_at).value);
   }
   return merged;
 }

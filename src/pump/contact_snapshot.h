@@ -6,23 +6,53 @@
 
 #include <map>
 
-#include "core/base/types.h"
-#include "pump/confirmation_table.h"
+#include "pump/summary.h"
 
 namespace fieldmesh {
 
+/// Every time is `ordered_at` plus a difference on the monotonic clock, so no step of the wall
+/// clock changes the result of a comparison.
 struct ContactSnapshot {
+  /// When another pump stored the same state.
+  struct PeerOrder {
+    /// Its OrderEvidence::ordered_at.
+    WallTime snapshot_id{};
+    WallTime earliest_at{};
+    WallTime latest_at{};
+  };
+  /// The ids that one change of this pump's state has added.
+  struct Revocation {
+    std::vector<NodeId> ids;
+    WallTime stored_at{};
+    /// No pump is known to have stored them earlier, unless it did so with `digest`.
+    WallTime earliest_at{};
+  };
+  struct RevokedPump {
+    WallTime revoked_at{};
+    bool was_silent = false;
+  };
+
   StateDigest digest{};
-  /// When the first pump stored that state, as far as this one knows. It only ever falls.
+  DigestPrefix previous_digest{};
+  /// The wall time at which this pump stored the state, rounded down to a second.
   WallTime ordered_at{};
-  /// From this time until it stored the state, the pump ran without a restart or a step of its wall
-  /// clock, so `controllers` has every contact in between.
-  WallTime listening_since{};
-  /// Each has the time of its last contact.
+  /// For this long until then, the pump recorded every contact.
+  std::chrono::seconds listening_time{};
+  /// Each has the time of its last contact, or a later one.
   ConfirmationTable controllers;
-  /// The pumps that had missed a roll call before `ordered_at` and have not returned, with its
-  /// time.
-  std::map<NodeId, WallTime> silent_pumps;
+  /// As in OrderEvidence. A pump that returns is removed.
+  ConfirmationTable silent_pumps;
+  /// Those of them that had missed a whole roll call.
+  std::vector<NodeId> unreachable_pump_ids;
+  std::map<NodeId, PeerOrder> peer_orders;
+  /// The earliest time of this pump's order, and of the entries that `peer_orders` has replaced.
+  WallTime earliest_at{};
+  /// The latest ones of the boot that took the snapshot, oldest first.
+  std::vector<Revocation> revocations;
+  std::map<NodeId, RevokedPump> revoked_pumps;
+
+  /// The earliest time at which a pump that this one has compared may have stored the state.
+  WallTime find_first_order_time() const;
 };
 
 /// Returns `table` with the controllers and contacts of `snapshot` that it has lost.

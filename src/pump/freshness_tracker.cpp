@@ -25,6 +25,19 @@ void FreshnessTracker::add_pump(NodeId pump_id) {
   }
 }
 
+std::vector<NodeId> FreshnessTracker::list_pump_ids() const {
+  std::vector<NodeId> ids;
+  ids.reserve(peers_.size());
+  for (const auto& [id, peer] : peers_) ids.push_back(id);
+  return ids;
+}
+
+std::optional<Instant> FreshnessTracker::find_silence_start(NodeId pump_id) const {
+  const Peer& peer = peers_.at(pump_id);
+  if (!peer.expected_since) return std::nullopt;
+  return std::max(*peer.expected_since, peer.received_at);
+}
+
 Duration FreshnessTracker::get_timeout() const {
   Duration round_trip{};
   for (const NodeId id : context_.network.list_reachable_pumps())
@@ -133,7 +146,9 @@ void FreshnessTracker::expect_all_pumps() {
 
 void FreshnessTracker::start_challenge(Peer& peer) {
   const Instant now = context_.clock.get_time();
-  peer.contact.challenged_at = peer.asked_at = now;
+  peer.asked_at = now;
+  // A repetition does not make an overdue pump look newly asked.
+  if (!peer.contact.challenged_at) peer.contact.challenged_at = now;
   if (!peer.expected_since) peer.expected_since = now;
   has_new_challenge_ = true;
 }
@@ -141,8 +156,11 @@ void FreshnessTracker::start_challenge(Peer& peer) {
 void FreshnessTracker::challenge_pump(NodeId pump_id, Instant time) {
   Peer& peer = peers_.at(pump_id);
   const PumpContact& contact = peer.contact;
-  // A pump that returns shows itself, and an open challenge since `time` is enough.
-  if (contact.heard_at < time && contact.challenged_at < time && !contact.unreachable_since)
+  // A pump that returns shows itself. The answer to an open challenge comes before the next one.
+  const bool is_open =
+      contact.challenged_at &&
+      std::max(contact.challenged_at, peer.asked_at) > context_.clock.get_time() - get_timeout();
+  if (contact.heard_at < time && !is_open && !contact.unreachable_since)
     start_challenge(peer);
 }
 
@@ -169,10 +187,7 @@ void FreshnessTracker::run_timers() {
     if (!is_exact && may_answer && asked_at <= now - backoff) {
       peer.challenged_at = now;
       ++peer.challenge_count;
-      // A repetition does not make an overdue pump look newly asked.
-      const std::optional<Instant> first_challenged_at = contact.challenged_at;
       start_challenge(peer);
-      if (first_challenged_at) contact.challenged_at = first_challenged_at;
     }
     if (!peer.expected_since && now > peer.received_at + 2 * heartbeat_interval + timeout)
       start_challenge(peer);

@@ -29,6 +29,9 @@ class FreshnessTracker {
   void add_pump(NodeId pump_id);
   void remove_pump(NodeId pump_id) { peers_.erase(pump_id); }
   const PumpContact& get_contact(NodeId pump_id) const { return peers_.at(pump_id).contact; }
+  std::vector<NodeId> list_pump_ids() const;
+  /// Returns since when the pump has been challenged and no summary of it has arrived.
+  std::optional<Instant> find_silence_start(NodeId pump_id) const;
   void set_listed_pump_count(int count) { listed_pump_count_ = count; }
   /// Includes this pump, and the listed ones that it has not heard of yet.
   int get_pump_count() const {
@@ -38,7 +41,7 @@ class FreshnessTracker {
   Duration get_timeout() const;
 
   void handle_summary(const SignedSummary& summary);
-  /// Asks the pump for a new summary, if it was last heard before `time`.
+  /// Asks the pump for a new summary, if it was last heard before `time` and no challenge is open.
   void challenge_pump(NodeId pump_id, Instant time);
   /// Asks every pump for a new summary, which shows all others who is missing.
   void start_roll_call();

@@ -39,6 +39,15 @@ class HeardDevices {
     }
     return ids;
   }
+  std::vector<NodeId> list_reporters() const {
+    std::vector<NodeId> ids;
+    for (const auto& [reporter, count] : entry_counts_) {
+      if (count > 0) ids.push_back(reporter);
+    }
+    return ids;
+  }
+  /// Changes with get_reporters().
+  std::uint64_t get_revision() const { return revision_; }
   bool contains_pump(NodeId id) const { return find_pump(id) == id; }
 
   void add_pump(NodeId id) { set_pump(id, id); }
@@ -46,8 +55,17 @@ class HeardDevices {
   void add_controller(NodeId id, NodeId reporter, bool is_confirmed) {
     if (find_pump(id) == kNoNode || (is_confirmed && !contains_pump(id))) set_pump(id, reporter);
   }
-  void add_missing_device(NodeId id) {
-    if (!reporters_.find_pump(id)) set_pump(id, kNoNode);
+  /// `reporter` is a revoked pump, or kNoNode.
+  void add_missing_device(NodeId id, NodeId reporter) {
+    if (find_pump(id) == kNoNode) set_pump(id, reporter);
+  }
+  /// The pump `revoked_id` may have invented any device without a reporter, so it becomes theirs.
+  void attribute_missing_devices(NodeId revoked_id) {
+    if (entry_counts_[kNoNode] == 0) return;
+    reporters_.visit_entries(kNoNode, [&](NodeId id, NodeId reporter) {
+      if (reporter == kNoNode) store_entry(id, revoked_id);
+      return true;
+    });
   }
 
  private:
@@ -59,11 +77,14 @@ class HeardDevices {
   void set_pump(NodeId id, NodeId reporter) {
     // The limit bounds the ids that a stolen pump can invent, without displacing another pump's.
     if (id == kNoNode || (reporter != id && is_full(reporter))) return;
-    if (const auto previous = reporters_.find_pump(id)) {
-      // A full reporter stays full.
-      if (*previous == reporter || (reporter != id && is_full(*previous))) return;
-      --entry_counts_[*previous];
-    }
+    const auto previous = reporters_.find_pump(id);
+    // A full reporter stays full.
+    if (!previous || (*previous != reporter && (reporter == id || !is_full(*previous))))
+      store_entry(id, reporter);
+  }
+  void store_entry(NodeId id, NodeId reporter) {
+    if (const auto previous = reporters_.find_pump(id)) --entry_counts_[*previous];
+    ++revision_;
     ++entry_counts_[reporter];
     reporters_.set_pump(id, reporter);
     write_device_(id, reporter);
@@ -72,6 +93,7 @@ class HeardDevices {
   PumpTable reporters_;
   std::map<NodeId, std::size_t> entry_counts_;  // By reporter.
   Writer write_device_;
+  std::uint64_t revision_ = 0;
 };
 
 }  // namespace fieldmesh

@@ -206,12 +206,14 @@ void PumpSession::handle_state_confirmation(const ConfirmationTag& tag) {
 }
 
 void PumpSession::record_state(const RevocationState& state) {
+  contact_at_ = context_.clock.get_time();
   record_->epoch = state.epoch;
   if (std::exchange(record_->state_digest, state.digest) != state.digest)
     context_.observer.on_state_confirmed(controller_, state.epoch);
 }
 
 void PumpSession::record_contact(const UpHeader& header, const RevocationState& state) {
+  contact_at_ = context_.clock.get_time();
   record_->highest_counter = header.counter;
   record_->last_seen_at = context_.wall_clock.get_wall_time();
   if (!header.is_message()) record_->battery_percent = header.battery_percent;

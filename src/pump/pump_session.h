@@ -28,6 +28,8 @@ class PumpSession {
   void restore_record(const ControllerRecord& record);
   /// Empty until a handshake has completed on this disk.
   const std::optional<ControllerRecord>& get_record() const { return record_; }
+  /// When this boot last authenticated the controller.
+  std::optional<Instant> get_contact_time() const { return contact_at_; }
   /// True if get_record() has keys under which the controller takes commands.
   bool has_session() const { return has_keys() && !record_->is_secondary; }
   /// True if the controller takes closes and queries from this pump, as its standby.
@@ -141,6 +143,7 @@ class PumpSession {
   std::optional<ReadingReceiver> receiver_;
   CommandSender sender_;
   ValveSession valve_{context_, writes_, controller_, record_};
+  std::optional<Instant> contact_at_;
   Instant cloned_until_{};
   std::unique_ptr<PingResult> ping_result_;
   SettingsNews settings_news_;

@@ -6,8 +6,10 @@
 
 namespace fieldmesh {
 
-/// Any one missing device withholds the answer, so a summary names only the lowest ids.
+/// Successive summaries name further ones.
 inline constexpr std::size_t kMaxMissingIdCount = 16;
+/// Further pumps do not count as silent.
+inline constexpr std::size_t kMaxSilentPumpCount = 32;
 /// A challenge of more pumps is a roll call.
 inline constexpr std::size_t kMaxChallengedIdCount = 16;
 inline constexpr std::size_t kMaxSummaryBytes = 2048;
@@ -36,6 +38,25 @@ struct SummaryEcho {
   bool operator==(const SummaryEcho&) const = default;
 };
 
+/// The first bytes of a StateDigest.
+using DigestPrefix = Bytes<2>;
+
+/// What a pump observed when it stored its state. See ContactSnapshot.
+struct OrderEvidence {
+  /// On the clock of the times in the table. It also identifies the snapshot.
+  WallTime ordered_at{};
+  std::chrono::seconds listening_time{};
+  /// The monotonic time from `ordered_at` to the signature, rounded down to kOrderAgeUnit. A later
+  /// boot does not know it.
+  std::optional<Duration> age;
+  DigestPrefix previous_digest{};
+  /// Each value is the number of seconds for which that pump had left a challenge unanswered.
+  ConfirmationTable silent_pumps;
+
+  bool operator==(const OrderEvidence&) const = default;
+};
+inline constexpr Duration kOrderAgeUnit = 100ms;
+
 struct Summary {
   NodeId pump_id{};
   SummaryVersion version = 0;
@@ -44,9 +65,9 @@ struct Summary {
   StateDigest digest{};
   /// The pump's wall clock, to a second.
   WallTime signed_at{};
-  /// ContactSnapshot::ordered_at and `listening_since`, on that clock. Zero without a snapshot.
-  WallTime state_changed_at{};
-  WallTime listening_since{};
+  std::optional<OrderEvidence> evidence;
+  /// DeviceCensus::get_hash().
+  std::uint32_t device_hash = 0;
   /// Network::is_state_unconfirmed().
   bool is_unconfirmed = false;
   /// An operator waits for it, so it takes every link at once.
@@ -62,8 +83,9 @@ struct Summary {
   AttachmentId status;
   /// That status has changed, and waits for its next interval.
   bool is_status_outdated = false;
-  /// Some of the devices that the pump has heard of, and that no summary lists.
-  std::vector<NodeId> missing_ids;
+  /// Some of the devices that the pump has heard of, and that no summary lists. Each value is the
+  /// device's reporter if that is revoked, and otherwise 0.
+  ConfirmationTable missing_devices;
 
   /// Unless it is zero, it challenges every pump. Each answers each serial once, with an echo.
   std::uint8_t roll_call_serial = 0;

@@ -2,25 +2,38 @@
 
 #include <utility>
 
-#include "pump/pump_limits.h"
+#include "pump/silence_limits.h"
 
 namespace fieldmesh {
+namespace {
 
-bool PumpReport::has_own_confirmation(NodeId controller, const StateDigest& state) const {
-  const TableEntry* entry = find_table_entry(controllers, controller);
-  return table_digest == state && entry != nullptr && entry->value == TableEntry::kConfirmed;
+/// `signed_at` is on this pump's wall clock. The clock of a table stands apart from its pump's if
+/// that has stepped since the order.
+WallTime::duration compute_table_offset(const std::optional<OrderEvidence>& evidence,
+                                        WallTime signed_at, WallTime::duration clock_offset) {
+  if (!evidence || !evidence->age) return clock_offset;
+  const auto offset =
+      signed_at - std::chrono::floor<WallTime::duration>(*evidence->age) - evidence->ordered_at;
+  return std::chrono::abs(offset - clock_offset) < 2s ? clock_offset : offset;
 }
+
+}  // namespace
 
 SummaryExchange::SummaryExchange(const PumpContext& context, SummarySource source,
                                  HeardDevices heard_devices)
     : context_(context),
+      source_(std::move(source)),
       heard_devices_(std::move(heard_devices)),
+      census_(context.identity.get_id(), context.revocations, heard_devices_),
       signer_(context.identity.private_key),
       overlay_(context, signer_.get_verification_key(), *this),
       freshness_(context),
-      publisher_(context, std::move(source), signer_, overlay_, freshness_) {
+      contacts_(context, source_, freshness_),
+      publisher_(context, source_, signer_, overlay_, freshness_, contacts_,
+                 std::bind_front(&SummaryExchange::complete_census, this)) {
   own_report_.pump_id = context.identity.get_id();
-  own_report_.has_checked_table = true;
+  own_report_.has_checked_table = own_report_.has_same_devices = true;
+  own_report_.clock_offset = WallTime::duration{};
   heard_devices_.get_reporters().visit_entries(kNoNode, [this](NodeId id, NodeId reporter) {
     if (id == reporter && !context_.is_either_revoked(id)) SummaryExchange::handle_pump(id);
     return true;
@@ -41,24 +54,72 @@ void SummaryExchange::set_listed_pumps(const std::map<NodeId, NodeId>& pump_ids)
   handle_attachment();
 }
 
+void SummaryExchange::set_site_list(std::set<NodeId> listed_ids, std::set<NodeId> replaced_ids) {
+  census_.set_site_list(std::move(listed_ids), std::move(replaced_ids));
+  ++revision_;
+}
+
 void SummaryExchange::handle_segment(NodeId origin, ByteView segment) {
   overlay_.handle_segment(origin, segment);
 }
 
 void SummaryExchange::handle_state_change() {
+  const bool is_new = contacts_.handle_state_change(publisher_.get_table());
+  update_reporters(publisher_.get_table_digest());
   std::erase_if(peers_, [this](const auto& entry) {
     if (!context_.is_either_revoked(entry.first)) return false;
     freshness_.remove_pump(entry.first);
     return has_new_ids_ = true;
   });
   overlay_.handle_state_change();
-  if (publisher_.handle_state_change()) {
+  if (is_new) {
+    publisher_.handle_state_change();
     snapshot_at_ = get_time();
-    for (const auto& [id, peer] : peers_) adopt_order_time(peer);
     wake_at_ = get_time() + kPathWakeInterval;
+    for (const auto& [id, peer] : peers_) {
+      const SignedSummary* latest = overlay_.find_summary(id);
+      // It has overtaken the order, so its time of arrival is the present one at the latest.
+      if (latest != nullptr && peer.report.digest == context_.revocations.get_state().digest)
+        contacts_.handle_summary(latest->summary);
+    }
   }
   state_changed_at_ = get_time();
   ++revision_;
+}
+
+void SummaryExchange::update_reporters(const StateDigest& previous_digest) {
+  const RevocationLog& revocations = context_.revocations;
+  std::set<NodeId> former_ids;
+  for (const NodeId id : heard_devices_.list_reporters()) {
+    if (!peers_.contains(id) && revocations.is_revoked(id)) former_ids.insert(id);
+  }
+  const auto take_over_controllers = [&](NodeId pump_id, const ConfirmationTable& table) {
+    for (const TableEntry& entry : table) {
+      const auto reporter = heard_devices_.get_reporters().find_pump(entry.id);
+      if (entry.is_confirmed() && reporter && former_ids.contains(*reporter))
+        heard_devices_.add_controller(entry.id, pump_id, /*is_confirmed=*/true);
+    }
+  };
+  if (!former_ids.empty()) {
+    take_over_controllers(own_report_.pump_id, publisher_.get_table());
+    for (const auto& [id, peer] : peers_) {
+      if (peer.report.table_digest == previous_digest)
+        take_over_controllers(id, peer.report.controllers);
+    }
+  }
+  for (auto& [id, peer] : peers_) {
+    if (!revocations.is_revoked(id)) continue;
+    heard_devices_.attribute_missing_devices(id);
+    if (const SignedSummary* latest = overlay_.find_summary(id)) read_latest_summary(peer, latest->summary);
+    const std::optional<WallTime::duration>& offset = peer.report.table_clock_offset;
+    for (const TableEntry& entry : peer.report.controllers) {
+      const bool is_recent =
+          entry.is_confirmed() || !offset ||
+          entry.get_last_seen_time() + *offset + kUnobservedSilenceTime >= get_wall_time();
+      if (is_recent && entry.id != own_report_.pump_id)
+        heard_devices_.add_controller(entry.id, id, /*is_confirmed=*/true);
+    }
+  }
 }
 
 void SummaryExchange::handle_pump(NodeId pump_id) {
@@ -85,19 +146,15 @@ void SummaryExchange::handle_summary(const SignedSummary& signed_summary) {
     context_.observer.on_rotation_completed(summary.pump_id);
   }
   report.is_unconfirmed = summary.is_unconfirmed;
-  const Duration age = get_time() - report.heard_at.value_or(get_time());
-  report.clock_offset =
-      get_wall_time() - std::chrono::floor<WallTime::duration>(age) - summary.signed_at;
-  const bool has_snapshot = summary.state_changed_at != WallTime{};
-  report.state_changed_at = has_snapshot ? std::optional(summary.state_changed_at) : std::nullopt;
-  report.listening_since = has_snapshot ? std::optional(summary.listening_since) : std::nullopt;
-  peer.ordered_at.reset();
-  // Both times are rounded down to a second.
-  if (has_snapshot)
-    peer.ordered_at = get_wall_time() - (summary.signed_at - summary.state_changed_at) + 1s;
-  adopt_order_time(peer);
-  for (const NodeId id : summary.missing_ids) {
-    if (id != own_report_.pump_id) heard_devices_.add_missing_device(id);
+  contacts_.handle_summary(summary);
+  // A summary of another state cannot name every revoked reporter.
+  if (summary.digest == context_.revocations.get_state().digest) {
+    for (const auto& [id, value] : summary.missing_devices) {
+      const NodeId reporter{value};
+      const bool is_revoked = reporter != id && context_.revocations.is_revoked(reporter);
+      if (id != own_report_.pump_id)
+        heard_devices_.add_missing_device(id, is_revoked ? reporter : kNoNode);
+    }
   }
   apply_table(peer, summary);
   apply_status(peer, summary);
@@ -143,6 +200,8 @@ void SummaryExchange::apply_table(Peer& peer, const Summary& summary) {
     peer.table_changes = summary.table_changes;
   }
   has_new_ids_ |= !std::exchange(peer.has_table_of_boot, true);
+  peer.table_snapshot_id.reset();
+  if (summary.evidence) peer.table_snapshot_id = summary.evidence->ordered_at;
   if (std::exchange(report.table_digest, summary.digest) != summary.digest || summary.is_urgent)
     report.table_received_at = get_time();
 }
@@ -156,65 +215,87 @@ void SummaryExchange::apply_status(Peer& peer, const Summary& summary) {
     peer.report.status_at = peer.report.heard_at;
 }
 
-bool SummaryExchange::is_listed(NodeId id) const {
+bool SummaryExchange::is_listed(NodeId id, bool includes_unreachable) const {
   return find_table_entry(publisher_.get_table(), id) != nullptr ||
-         std::ranges::any_of(peers_, [id](const auto& entry) { return entry.second.lists_id(id); });
+         std::ranges::any_of(peers_, [&](const auto& entry) {
+           return (includes_unreachable || !entry.second.unreachable_since) &&
+                  entry.second.lists_id(id);
+         });
 }
 
-bool SummaryExchange::is_missing(NodeId id, NodeId reporter) const {
-  if (const auto entry = peers_.find(reporter); entry != peers_.end()) {
+bool SummaryExchange::is_missing(NodeId id, NodeId reporter, bool includes_unreachable) const {
+  const auto entry = peers_.find(reporter);
+  if (entry != peers_.end() && !(includes_unreachable && entry->second.unreachable_since)) {
     const Peer& peer = entry->second;
     const bool has_summary = peer.report.digest.has_value();
     // The overlay passes on every pump that has a summary. Without one, the reporter itself is
     // missing, which withholds the answer until its table can be compared.
     if (id == reporter ? has_summary : !has_summary || peer.lists_id(id)) return false;
   }
-  return !is_listed(id) && !context_.revocations.is_revoked(id);
+  return !is_listed(id, !includes_unreachable);
 }
 
-std::vector<NodeId> SummaryExchange::list_missing_ids() const {
-  std::vector<NodeId> ids;
-  heard_devices_.get_reporters().visit_entries(kNoNode, [&](NodeId id, NodeId reporter) {
-    if (is_missing(id, reporter)) ids.push_back(id);
-    return ids.size() < kMaxMissingIdCount;
-  });
-  return ids;
+ConfirmationTable SummaryExchange::select_missing_devices(bool includes_unreachable) const {
+  return census_.select_missing_devices(
+      [&](NodeId id, NodeId reporter) { return is_missing(id, reporter, includes_unreachable); });
 }
 
-void SummaryExchange::adopt_order_time(const Peer& peer) {
-  std::optional<ContactSnapshot>& snapshot = publisher_.get_snapshot();
-  if (!snapshot || !peer.ordered_at || peer.report.digest != snapshot->digest) return;
-  // Without this margin, the drift between two clocks would lower the time at each exchange.
-  const auto drift = (get_wall_time() - *peer.ordered_at) / (1'000'000 / (2 * kMaxClockDriftPpm));
-  snapshot->ordered_at = std::min(snapshot->ordered_at, *peer.ordered_at + drift);
+bool SummaryExchange::has_other_devices(NodeId pump_id) {
+  const SignedSummary* latest = overlay_.find_summary(pump_id);
+  return latest != nullptr && latest->summary.digest == context_.revocations.get_state().digest &&
+         latest->summary.device_hash != census_.get_hash(publisher_.get_table());
+}
+
+void SummaryExchange::complete_census(Summary& summary) {
+  summary.device_hash = census_.get_hash(publisher_.get_table());
+  const bool is_disputed =
+      !summary.echoes.empty() && std::ranges::any_of(peers_, [this](const auto& entry) {
+        return !entry.second.unreachable_since && has_other_devices(entry.first);
+      });
+  if (std::exchange(has_new_ids_, false) || is_disputed || !named_devices_.empty())
+    named_devices_ = select_missing_devices(is_disputed);
+  census_.advance_cursor(named_devices_);
+  summary.missing_devices = named_devices_;
 }
 
 void SummaryExchange::copy_contact(PumpReport& report) {
-  const PumpContact& contact = freshness_.get_contact(report.pump_id);
-  static_cast<PumpContact&>(report) = contact;
-  std::optional<ContactSnapshot>& snapshot = publisher_.get_snapshot();
+  static_cast<PumpContact&>(report) = freshness_.get_contact(report.pump_id);
+}
+
+void SummaryExchange::refine_order_times() {
+  std::optional<ContactSnapshot> snapshot = contacts_.get_snapshot();
   if (!snapshot) return;
-  std::map<NodeId, WallTime>& silent_pumps = snapshot->silent_pumps;
-  if (!contact.unreachable_since) {
-    if (contact.heard_at) silent_pumps.erase(report.pump_id);
-    return;
+  refresh_reports();
+  const std::vector<const PumpReport*> reports = list_reports();
+  const auto count_silent_devices = [&] {
+    const SilenceProof proof = fieldmesh::prove_silence(*snapshot, reports, {});
+    std::size_t count = proof.silent_pump_ids.size();
+    for (const PumpReport* report : reports) {
+      count += std::ranges::count_if(report->controllers, [&](const TableEntry& entry) {
+        return proof.was_silent(report->pump_id, entry);
+      });
+    }
+    return count;
+  };
+  const std::size_t proven_count = count_silent_devices();
+  std::vector<NodeId> inexact_ids;
+  for (auto& [id, order] : snapshot->peer_orders) {
+    if (order.latest_at - order.earliest_at < 1s || !peers_.contains(id)) continue;
+    order.earliest_at = order.latest_at;
+    inexact_ids.push_back(id);
   }
-  const WallTime now = get_wall_time();
-  if (const auto entry = silent_pumps.find(report.pump_id); entry != silent_pumps.end()) {
-    // An earlier boot may have found it silent.
-    report.unreachable_since =
-        std::min(*contact.unreachable_since, get_time() - (now - entry->second));
-  } else if (contact.unreachable_since < snapshot_at_) {
-    silent_pumps[report.pump_id] =
-        now - std::chrono::floor<WallTime::duration>(get_time() - *contact.unreachable_since);
-  }
+  if (count_silent_devices() == proven_count) return;
+  for (const NodeId id : inexact_ids) freshness_.challenge_pump(id, get_time());
 }
 
 void SummaryExchange::update_contacts() {
   freshness_.run_timers();
   const Instant overdue_before = get_time() - 2 * freshness_.get_timeout();
   const bool is_state_overdue = state_changed_at_ && *state_changed_at_ < overdue_before;
-  if (is_state_overdue) state_changed_at_.reset();
+  if (is_state_overdue) {
+    state_changed_at_.reset();
+    refine_order_times();
+  }
   for (auto& [id, peer] : peers_) {
     // Stolen pumps may withhold the summary, or the pump may have failed.
     if (is_state_overdue && peer.report.digest != context_.revocations.get_state().digest)
@@ -247,18 +328,26 @@ void SummaryExchange::wake_paths() {
   wake_at_ = get_time() + kPathWakeInterval;
 }
 
+void SummaryExchange::check_missing_devices() {
+  const std::size_t own_id_count = publisher_.get_table().size();
+  has_new_ids_ |= std::exchange(own_id_count_, own_id_count) != own_id_count;
+  // After a full list, the others ask for further ones if they need them.
+  if (!has_new_ids_ || named_devices_.size() == kMaxMissingIdCount) return;
+  has_new_ids_ = !std::ranges::includes(named_devices_,
+                                        select_missing_devices(/*includes_unreachable=*/false), {},
+                                        &TableEntry::id, &TableEntry::id);
+  if (has_new_ids_) publisher_.mark_outdated();
+}
+
 void SummaryExchange::run_timers() {
-  const bool is_check_due = !peers_.empty() && get_time() >= check_at_;
-  if (is_check_due) {
+  contacts_.update_listening();
+  if (get_time() >= check_at_) {
     check_at_ = get_time() + kSummaryInterval;
-    update_contacts();
-    const std::size_t own_id_count = publisher_.get_table().size();
-    has_new_ids_ |= std::exchange(own_id_count_, own_id_count) != own_id_count;
-  }
-  // An echo tells its pump that the missing ids take its table into account.
-  if (has_new_ids_ && (freshness_.is_summary_due() || is_check_due)) {
-    has_new_ids_ = false;
-    publisher_.set_missing_ids(list_missing_ids());
+    if (snapshot_at_ < get_time() - kSummaryInterval) contacts_.index_revocations();
+    if (!peers_.empty()) {
+      update_contacts();
+      check_missing_devices();
+    }
   }
   publisher_.run_timers();
   if (get_time() >= wake_at_) wake_paths();
@@ -286,25 +375,43 @@ void SummaryExchange::refresh_reports() {
   own_report_.digest = context_.revocations.get_state().digest;
   own_report_.controllers = publisher_.get_table();
   own_report_.heard_at = get_time();
-  if (const auto& snapshot = publisher_.get_snapshot()) {
-    own_report_.state_changed_at = snapshot->ordered_at;
-    own_report_.listening_since = snapshot->listening_since;
-  }
+  own_report_.evidence = contacts_.make_evidence();
+  own_report_.table_clock_offset = compute_table_offset(own_report_.evidence, get_wall_time(), {});
   for (auto& [id, peer] : peers_) {
-    copy_contact(peer.report);
+    PumpReport& report = peer.report;
+    copy_contact(report);
     const SignedSummary* latest = overlay_.find_summary(id);
     if (latest == nullptr) continue;
-    const std::vector<NodeId>& missing_ids = latest->summary.missing_ids;
-    // Once an id of a full list has returned, that pump names the next one.
-    peer.report.has_checked_table =
-        peer.report.heard_at &&
-        (missing_ids.size() < kMaxMissingIdCount ||
-         std::ranges::none_of(missing_ids, [this](NodeId missing) { return is_listed(missing); }));
+    report.has_checked_table = report.heard_at.has_value();
+    report.has_same_devices = report.digest == own_report_.digest && !has_other_devices(id);
+    read_latest_summary(peer, latest->summary);
   }
 }
 
+void SummaryExchange::read_latest_summary(Peer& peer, const Summary& summary) {
+  PumpReport& report = peer.report;
+  report.evidence = summary.evidence;
+  if (report.evidence && report.evidence->ordered_at != peer.table_snapshot_id)
+    report.evidence.reset();
+  report.clock_offset.reset();
+  report.table_clock_offset.reset();
+  if (!report.heard_at) return;
+  const WallTime signed_at =
+      get_wall_time() - std::chrono::floor<WallTime::duration>(get_time() - *report.heard_at);
+  report.clock_offset = signed_at - summary.signed_at;
+  report.table_clock_offset = compute_table_offset(report.evidence, signed_at, *report.clock_offset);
+}
+
+SilenceProof SummaryExchange::prove_silence(std::span<const NodeId> revoked_ids) {
+  if (!revoked_ids.empty()) contacts_.index_revocations();
+  const std::optional<ContactSnapshot>& snapshot = contacts_.get_snapshot();
+  return snapshot ? fieldmesh::prove_silence(*snapshot, list_reports(), revoked_ids)
+                  : SilenceProof{};
+}
+
 void SummaryExchange::challenge_pumps(Instant time) {
-  for (const auto& [id, peer] : peers_) freshness_.challenge_pump(id, time);
+  for (const auto& [id, peer] : peers_)
+    freshness_.challenge_pump(id, has_other_devices(id) ? kNever : time);
 }
 
 }  // namespace fieldmesh

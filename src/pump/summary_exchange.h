@@ -2,35 +2,11 @@
 // farm has confirmed its revocation state. docs/summaries.md explains the protocol.
 #pragma once
 
-#include "pump/heard_devices.h"
+#include "pump/device_census.h"
+#include "pump/silence_proof.h"
 #include "pump/summary_publisher.h"
 
 namespace fieldmesh {
-
-struct PumpReport : PumpContact {
-  NodeId pump_id{};
-  /// The state in its latest summary.
-  std::optional<StateDigest> digest;
-  /// Its last complete table, and the state for which that is.
-  ConfirmationTable controllers;
-  StateDigest table_digest{};
-  /// When the first table for `table_digest` arrived, or the first without an awaited controller.
-  Instant table_received_at{};
-  /// Converts the times of that pump to this pump's wall clock.
-  WallTime::duration clock_offset{};
-  /// As in Summary.
-  std::optional<WallTime> state_changed_at;
-  std::optional<WallTime> listening_since;
-  bool is_unconfirmed = false;
-  /// Its summary is of this pump's boot, and names the missing devices that this pump must count.
-  bool has_checked_table = false;
-  /// Its last complete status, and the earliest time at which that was still current.
-  std::optional<PumpStatus> status;
-  std::optional<Instant> status_at;
-
-  /// True if `controller` belongs to this report's pump, and has confirmed `state` to it.
-  bool has_own_confirmation(NodeId controller, const StateDigest& state) const;
-};
 
 class SummaryExchange final : private OverlayListener {
  public:
@@ -41,6 +17,8 @@ class SummaryExchange final : private OverlayListener {
   /// Takes the pump of each controller in the site list. Most tables differ little from that list,
   /// so pumps that have the same one exchange only the differences.
   void set_listed_pumps(const std::map<NodeId, NodeId>& pump_ids);
+  /// As in DeviceCensus.
+  void set_site_list(std::set<NodeId> listed_ids, std::set<NodeId> replaced_ids);
   void handle_segment(NodeId origin, ByteView segment);
   void handle_state_change();
   void run_timers();
@@ -52,12 +30,16 @@ class SummaryExchange final : private OverlayListener {
   /// Brings the reports up to date, but for this pump's own status.
   void refresh_reports();
   void refresh_status(NodeId pump_id);
-  /// Asks each pump that was last heard before `time` for a new summary.
+  /// Asks each pump for a new summary that was last heard before `time`, or that has this pump's
+  /// state and another DeviceCensus.
   void challenge_pumps(Instant time);
+  /// As fieldmesh::prove_silence(), as of the last refresh_reports().
+  SilenceProof prove_silence(std::span<const NodeId> revoked_ids);
   Duration get_challenge_timeout() const { return freshness_.get_timeout(); }
   /// Changes whenever the lockout answer may.
   std::uint64_t get_revision() const { return revision_ + publisher_.get_table_revision(); }
   SummaryPublisher& get_publisher() { return publisher_; }
+  ContactRecorder& get_contacts() { return contacts_; }
   const HeardDevices& get_heard_devices() const { return heard_devices_; }
   Instant get_time() const { return context_.clock.get_time(); }
   WallTime get_wall_time() const { return context_.wall_clock.get_wall_time(); }
@@ -72,8 +54,8 @@ class SummaryExchange final : private OverlayListener {
     AttachmentId status;
     SummaryVersion table_version = 0;
     std::uint32_t clock_id = 0;
-    /// The latest time on this pump's clock that Summary::state_changed_at may mean.
-    std::optional<WallTime> ordered_at;
+    /// OrderEvidence::ordered_at of the summary that had `report.controllers`.
+    std::optional<WallTime> table_snapshot_id;
     /// As the last update_contacts() has found it.
     std::optional<Instant> unreachable_since;
     /// An earlier boot's table may list controllers that the pump has lost with its disk.
@@ -93,33 +75,49 @@ class SummaryExchange final : private OverlayListener {
 
   void apply_table(Peer& peer, const Summary& summary);
   void apply_status(Peer& peer, const Summary& summary);
-  bool is_listed(NodeId id) const;
-  bool is_missing(NodeId id, NodeId reporter) const;
-  std::vector<NodeId> list_missing_ids() const;
-  /// Keeps the time of the order, in case the pumps that got it first lose their disks.
-  void adopt_order_time(const Peer& peer);
+  bool is_listed(NodeId id, bool includes_unreachable) const;
+  /// The overlay may be unable to pass on the table of an unreachable pump. If
+  /// `includes_unreachable`, its devices count as missing too.
+  bool is_missing(NodeId id, NodeId reporter, bool includes_unreachable) const;
+  ConfirmationTable select_missing_devices(bool includes_unreachable) const;
+  /// True if the latest summary of `pump_id` has this pump's state and another census.
+  bool has_other_devices(NodeId pump_id);
+  void complete_census(Summary& summary);
+  /// Makes a summary due if a device has become missing, so that it outlasts this pump's disk.
+  void check_missing_devices();
+  /// Sets PumpReport::evidence and the clock offsets.
+  void read_latest_summary(Peer& peer, const Summary& summary);
+  /// Makes a revoked pump the reporter of exactly the devices that it may have heard last.
+  void update_reporters(const StateDigest& previous_digest);
   void copy_contact(PumpReport& report);
+  /// Challenges the pumps whose time of the order is inexact, if an exact one could prove silence.
+  void refine_order_times();
   void update_contacts();
   /// Repeats until every pump has completed the new state.
   void wake_paths();
 
   const PumpContext& context_;
+  SummarySource source_;
   HeardDevices heard_devices_;
+  DeviceCensus census_;
   DeviceSigner signer_;
   SummaryOverlay overlay_;
   FreshnessTracker freshness_;
+  ContactRecorder contacts_;
   SummaryPublisher publisher_;
   PumpReport own_report_;
   std::map<NodeId, Peer> peers_;
   std::uint64_t revision_ = 0;
-  /// A table of another pump has gained or lost an id since the last list_missing_ids().
+  /// A table of another pump has gained or lost an id since the last check for missing devices.
   bool has_new_ids_ = true;
+  /// Those of this pump's last summary.
+  ConfirmationTable named_devices_;
   std::size_t own_id_count_ = 0;
   Instant check_at_{};
   Instant wake_at_ = kNever;
   /// Set until the pumps that have not shown the new state have been challenged.
   std::optional<Instant> state_changed_at_;
-  /// Empty unless this boot has taken the ContactSnapshot.
+  /// When this boot last stored a new state.
   std::optional<Instant> snapshot_at_;
 };
 

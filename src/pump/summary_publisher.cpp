@@ -13,8 +13,6 @@ constexpr Duration kSolicitationTimeout = 600ms;
 /// More unconfirmed controllers than this have not received the key yet, or are cut off.
 constexpr std::size_t kMaxSolicitedCount = 128;
 constexpr unsigned kMaxSolicitationRoundCount = 8;
-/// A smaller step of the wall clock is within the margin of kControllerSilenceTime.
-constexpr Duration kMaxClockStep = 2s;
 
 WallTime read_wall_origin(const PumpContext& context) {
   return context.wall_clock.get_wall_time() -
@@ -23,19 +21,20 @@ WallTime read_wall_origin(const PumpContext& context) {
 
 }  // namespace
 
-SummaryPublisher::SummaryPublisher(const PumpContext& context, SummarySource source,
+SummaryPublisher::SummaryPublisher(const PumpContext& context, const SummarySource& source,
                                    const DeviceSigner& signer, SummaryOverlay& overlay,
-                                   FreshnessTracker& freshness)
+                                   FreshnessTracker& freshness, ContactRecorder& contacts,
+                                   std::function<void(Summary&)> complete_census)
     : context_(context),
-      source_(std::move(source)),
+      source_(source),
       signer_(signer),
       overlay_(overlay),
       freshness_(freshness),
-      listening_since_(context.wall_clock.get_wall_time()),
-      wall_origin_(read_wall_origin(context)),
+      contacts_(contacts),
+      complete_census_(std::move(complete_census)),
       digest_(context.revocations.get_state().digest),
       summary_{.pump_id = context.identity.get_id()},
-      version_origin_(std::clamp<std::int64_t>(wall_origin_.time_since_epoch().count(), 1,
+      version_origin_(std::clamp<std::int64_t>(read_wall_origin(context).time_since_epoch().count(), 1,
                                                kMaxSummaryVersion / 2)) {}
 
 PumpStatus SummaryPublisher::build_status() const {
@@ -44,13 +43,8 @@ PumpStatus SummaryPublisher::build_status() const {
   return status;
 }
 
-void SummaryPublisher::set_missing_ids(std::vector<NodeId> ids) {
-  missing_ids_ = std::move(ids);
-  // The receivers never forget an id, but a full list may hide others.
-  const bool is_news =
-      !std::ranges::includes(summary_.missing_ids, missing_ids_) ||
-      (summary_.missing_ids.size() == kMaxMissingIdCount && summary_.missing_ids != missing_ids_);
-  if (is_news && !outdated_since_) outdated_since_ = table_changed_at_ = get_time();
+void SummaryPublisher::mark_outdated() {
+  if (!outdated_since_) outdated_since_ = table_changed_at_ = get_time();
 }
 
 void SummaryPublisher::skip_version(SummaryVersion version) {
@@ -58,29 +52,8 @@ void SummaryPublisher::skip_version(SummaryVersion version) {
   is_version_due_ = true;
 }
 
-void SummaryPublisher::restore_snapshot(ContactSnapshot snapshot) {
-  if (snapshot.digest != digest_) return;
-  snapshot_ = std::move(snapshot);
-  is_snapshot_restored_ = true;
-  refresh_at_ = {};
-}
-
-void SummaryPublisher::detect_clock_step() {
-  const WallTime origin = read_wall_origin(context_);
-  if (std::chrono::abs(origin - std::exchange(wall_origin_, origin)) > kMaxClockStep)
-    listening_since_ = context_.wall_clock.get_wall_time();
-}
-
-bool SummaryPublisher::handle_state_change() {
-  const StateDigest& digest = context_.revocations.get_state().digest;
-  if (std::exchange(digest_, digest) == digest) return false;
-  detect_clock_step();
-  const WallTime now = context_.wall_clock.get_wall_time();
-  snapshot_ = {digest, now, listening_since_, source_.build_table()};
-  for (TableEntry& entry : snapshot_->controllers) {
-    if (entry.is_confirmed()) entry = TableEntry::make_unconfirmed(entry.id, now);
-  }
-  is_snapshot_restored_ = false;
+void SummaryPublisher::handle_state_change() {
+  digest_ = context_.revocations.get_state().digest;
   has_published_result_ = false;
   outdated_since_ = table_changed_at_ = get_time();
   solicit_at_ = get_time() + kFirstSolicitationTimeout + get_stall_time();
@@ -88,15 +61,12 @@ bool SummaryPublisher::handle_state_change() {
   solicitation_count_ = 0;
   refresh_at_ = {};
   publish_at_ = get_time();
-  return true;
 }
 
 void SummaryPublisher::refresh_table() {
   const Instant now = get_time();
   refresh_at_ = now + kSummaryInterval;
-  detect_clock_step();
-  ConfirmationTable table = source_.build_table();
-  if (snapshot_ && is_snapshot_restored_) table = restore_contacts(table, *snapshot_);
+  ConfirmationTable table = contacts_.build_table();
   if (std::exchange(table_digest_, digest_) != digest_ || table != table_) {
     table_ = std::move(table);
     change_size_ = encode_table_changes(patched_table_, table_).size();
@@ -105,9 +75,9 @@ void SummaryPublisher::refresh_table() {
     if (!outdated_since_) outdated_since_ = now;
   }
   constexpr auto kSilenceTime = std::chrono::floor<WallTime::duration>(kControllerSilenceTime);
-  const bool has_listened =
-      snapshot_ && snapshot_->listening_since + kSilenceTime <= snapshot_->ordered_at;
-  const WallTime silent_before = has_listened ? snapshot_->ordered_at - kSilenceTime : WallTime{};
+  const std::optional<ContactSnapshot>& snapshot = contacts_.get_snapshot();
+  const bool has_listened = snapshot && snapshot->listening_time >= kSilenceTime;
+  const WallTime silent_before = has_listened ? snapshot->ordered_at - kSilenceTime : WallTime{};
   awaited_ids_.clear();
   for (const TableEntry& entry : table_) {
     if (!entry.is_confirmed() && entry.get_last_seen_time() >= silent_before)
@@ -267,14 +237,13 @@ void SummaryPublisher::publish_summary() {
       summary_.version + 1, version_origin_ + published_at_.time_since_epoch() / 1ms);
   summary_.digest = digest_;
   summary_.signed_at = context_.wall_clock.get_wall_time();
-  summary_.state_changed_at = snapshot_ ? snapshot_->ordered_at : WallTime{};
-  summary_.listening_since = snapshot_ ? snapshot_->listening_since : WallTime{};
+  summary_.evidence = contacts_.make_evidence();
   summary_.is_unconfirmed = context_.network.is_state_unconfirmed();
   summary_.is_urgent = std::exchange(is_result_due_, false);
   has_published_result_ |= summary_.is_urgent;
   if (summary_.is_urgent) context_.observer.on_rotation_completed(summary_.pump_id);
-  summary_.missing_ids = missing_ids_;
   freshness_.complete_summary(summary_);
+  complete_census_(summary_);
   if (std::exchange(is_version_due_, false))
     summary_.clock_id = static_cast<std::uint32_t>(context_.generate_u64());
 

@@ -75,7 +75,14 @@ SummarySource make_summary_source(PumpTransport& transport, const PumpContext& c
               [&transport, &context, &sessions] {
                 return build_pump_status(transport, sessions, context.wall_clock.get_wall_time(),
                                          context.network.get_firmware_report().serial);
-              }};
+              },
+          .find_contact_time =
+              [&sessions](NodeId id) {
+                const auto session = sessions.find(id);
+                return session != sessions.end() ? session->second.get_contact_time()
+                                                 : std::nullopt;
+              },
+          .is_waiting = [&transport] { return transport.get_quarantine().is_active(); }};
 }
 
 void handle_confirmation_batch(const PumpContext& context, SessionMap& sessions, ByteView segment) {

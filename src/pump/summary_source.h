@@ -2,7 +2,7 @@
 #pragma once
 
 #include "pump/pump_session.h"
-#include "pump/summary_publisher.h"
+#include "pump/contact_recorder.h"
 
 namespace fieldmesh {
 

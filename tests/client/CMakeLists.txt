@@ -1,1 +1,1 @@
-fieldmesh_add_test(client LINK fieldmesh::daemon test_support)
+fieldmesh_add_test(client LINK fieldmesh::daemon fieldmesh::sim test_support)

@@ -26,6 +26,7 @@ class LockoutAnswerTest : public SummaryExchangeTest {
     const NodeId controller{10 * pump_id};
     get_pump(pump_id).table[controller] =
         TableEntry::make_unconfirmed(controller, environment.get_wall_time() - age).value;
+    get_pump(pump_id).contact_times[controller] = environment.now - age;
   }
   void confirm_state(std::uint32_t pump_id) {
     get_pump(pump_id).table[NodeId{10 * pump_id}] = TableEntry::kConfirmed;
@@ -43,9 +44,9 @@ class LockoutAnswerTest : public SummaryExchangeTest {
   }
   void restart_pump(std::uint32_t pump_id, bool keeps_snapshot) {
     SummaryPump& pump = get_pump(pump_id);
-    const auto snapshot = pump.exchange->get_publisher().get_snapshot();
+    const auto snapshot = pump.exchange->get_contacts().get_snapshot();
     pump.restart_exchange();
-    if (keeps_snapshot) pump.exchange->get_publisher().restore_snapshot(snapshot.value());
+    if (keeps_snapshot) pump.exchange->get_contacts().restore_snapshot(snapshot.value());
   }
   /// Returns the sender of requests to pump 1.
   client::RequestSender make_sender() {
@@ -135,6 +136,7 @@ TEST_P(LockoutAnswerTest, EmptiedStandbyDoesNotMakeAControllerSilent) {
   const NodeId controller{20};
   get_pump(1).table[controller] =
       TableEntry::make_unconfirmed(controller, environment.get_wall_time() - 5s).value;
+  get_pump(1).contact_times[controller] = environment.now - 5s;
   submit_order(2, 24h);
   run_for(10s);
   EXPECT_EQ(query_answer(), "Not yet");
@@ -146,8 +148,10 @@ TEST_P(LockoutAnswerTest, EmptiedStandbyDoesNotMakeAControllerSilent) {
 
 TEST_P(LockoutAnswerTest, StepOfTheWallClockDoesNotMakeAControllerSilent) {
   create_farm(1);
+  set_last_contact(1, 5s);
   environment.wall_origin += 1h;
-  submit_order(1, 1h + 5s);
+  ASSERT_TRUE(get_pump(1).revocations.add_order(order->bytes));
+  get_pump(1).exchange->handle_state_change();
   run_for(100s);
   EXPECT_EQ(query_answer(), "Not yet");
 }
@@ -195,6 +199,44 @@ TEST_P(LockoutAnswerTest, SilentPumpStaysSilentThroughARestartUntilItReturns) {
   get_pump(2).is_running = false;
   run_for(300s);
   EXPECT_EQ(query_answer(), "Not yet");
+}
+
+TEST_P(LockoutAnswerTest, OverlappingQuestionsDoNotExtendTheChallenge) {
+  create_farm(2);
+  get_pump(2).is_running = false;
+  client::LockoutWatcher first_watcher(sites, {});
+  for (int second = 0; second < 9; ++second) {
+    ASSERT_TRUE(first_watcher.poll_answer(make_sender()));
+    ASSERT_TRUE(client::LockoutWatcher(sites, {}).poll_answer(make_sender()));
+    run_for(1s);
+  }
+  const client::Lockout lockout = first_watcher.poll_answer(make_sender()).value();
+  EXPECT_FALSE(lockout.is_pending);
+  EXPECT_EQ(lockout.unconfirmed_pumps.at(0).reason, client::UnconfirmedDevice::Reason::kUnreachable);
+}
+
+TEST_P(LockoutAnswerTest, PumpOutOfServiceIsWaitedForWhileItIsInContact) {
+  create_farm(2);
+  for (Site& site : sites) site.is_out_of_service = site.id == NodeId{2} || site.id == NodeId{20};
+  ASSERT_TRUE(get_pump(1).revocations.add_order(order->bytes));
+  get_pump(1).exchange->handle_state_change();
+  run_for(5s);
+  EXPECT_EQ(query_answer(), "Not yet");
+  get_pump(2).is_running = false;
+  run_for(30s);
+  EXPECT_EQ(query_answer(), "All reachable");
+}
+
+TEST_P(LockoutAnswerTest, TimesOfARelayedSummaryAreUnknown) {
+  create_farm(3);
+  submit_order(3, 5s);
+  run_for(10s);
+  get_pump(3).is_running = false;
+  run_for(60s);
+  restart_pump(1, /*keeps_snapshot=*/true);
+  run_for(20s);
+  const auto page = make_sender()({{"method", "summary"}, {"pump", 3}});
+  EXPECT_EQ(page->at("unconfirmed").dump(), "[[30,null]]");
 }
 
 }  // namespace

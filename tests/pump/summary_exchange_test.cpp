@@ -384,9 +384,11 @@ TEST_P(SummaryExchangeTest, TableCountsAsCheckedOnlyWithItsMissingControllers) {
     pump.stored_devices.clear();
     pump.restart_exchange();
     if (restarts_other) get_pump(2).restart_exchange();
-    for (int step = 0; step < 4000 && !pump.get_report(NodeId{2}).has_checked_table; ++step)
+    for (int step = 0; step < 4000 && !pump.get_report(NodeId{2}).has_same_devices; ++step) {
+      pump.exchange->challenge_pumps({});
       run_for(25ms);
-    EXPECT_TRUE(pump.get_report(NodeId{2}).has_checked_table);
+    }
+    EXPECT_TRUE(pump.get_report(NodeId{2}).has_same_devices);
     EXPECT_TRUE(pump.stored_devices.contains(id));
   }
 }

@@ -38,8 +38,8 @@ function describeDevice(device, nowUs) {
   const { last_seen_us, closes_us, battery_percent, out_of_service } = device;
   return [
     formatName(device),
-    last_seen_us !== undefined && `seen ${formatAge(last_seen_us, nowUs)}`,
-    closes_us !== undefined && `closes by ${formatTime(closes_us)}`,
+    typeof last_seen_us === "number" && `seen ${formatAge(last_seen_us, nowUs)}`,
+    typeof closes_us === "number" && `closes by ${formatTime(closes_us)}`,
     battery_percent !== undefined && `${battery_percent}%`,
     out_of_service && "out of service",
   ].filter(Boolean).join(" · ");

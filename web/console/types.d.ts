@@ -290,8 +290,8 @@ export interface Watering {
 
 export interface FarmDevice extends Device {
   out_of_service: boolean;
-  last_seen_us?: number;
-  closes_us?: number;
+  last_seen_us?: number | null;
+  closes_us?: number | null;
   battery_percent?: number;
 }
 

@@ -103,21 +103,53 @@ def test_answer_is_unknown_once_a_pump_has_reported_more_devices_than_are_stored
     assert "more devices than a farm can have" in query_answer()
 
 
+def read_listening_start(directory):
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(str(directory / "node.sock"))
+        with closing(Client(connection)) as client:
+            pump = client.call_method("summaries")["pumps"][0]
+    return pump["listening_since_us"], pump["state_changed_us"]
+
+
 def test_contacts_at_an_order_outlast_a_restart_unless_their_file_is_damaged(spare_farm):
     directory = Path(spare_farm.directory) / "mesh/nodes/1"
-
-    def read_listening_start():
-        with socket.socket(socket.AF_UNIX) as connection:
-            connection.connect(str(directory / "node.sock"))
-            with closing(Client(connection)) as client:
-                return client.call_method("summaries")["pumps"][0]["listening_since_us"]
-
+    path = directory / "contacts.json"
     spare_farm.revoke_device(12)
-    wait_until((directory / "contacts.json").exists)
-    listening_start = read_listening_start()
+    wait_until(path.exists)
+    listening_start, order_time = read_listening_start(directory)
     spare_farm.restart_pump(1)
-    assert listening_start and read_listening_start() == listening_start
+    assert listening_start and read_listening_start(directory) == (listening_start, order_time)
 
-    (directory / "contacts.json").write_text("{")
-    spare_farm.restart_pump(1)
-    assert read_listening_start() is None
+    # Version 1 has the time of the order, but its listening time proves nothing.
+    spare_farm.run_command("cluster stop 1")
+    document = json.loads(path.read_text())
+    names = "format", "state_digest", "ordered_ms", "controllers"
+    first_version = {name: document[name] for name in names}
+    first_version.update(version=1, listening_since_ms=0, silent_pumps=[[2, 1000]])
+    path.write_text(json.dumps(first_version))
+    spare_farm.run_command("cluster start 1")
+    assert read_listening_start(directory) == (order_time, order_time)
+
+    spare_farm.run_command("cluster stop 1")
+    path.write_text("{")
+    spare_farm.run_command("cluster start 1")
+    assert read_listening_start(directory) == (None, None)
+
+
+def test_failed_write_of_the_contacts_is_retried(spare_farm):
+    directory = Path(spare_farm.directory) / "mesh/nodes/1"
+    path = directory / "contacts.json"
+    path.unlink(missing_ok=True)
+    (path / "obstacle").mkdir(parents=True)
+    spare_farm.revoke_device(12)
+    spare_farm.query_lockout(1, "12 --wait")
+    shutil.rmtree(path)
+    wait_until(path.is_file)
+
+
+def test_command_without_a_site_list_answers_unconfirmed(farm):  # noqa: F811
+    command = "lockout -s mesh/nodes/1"
+    farm.query_lockout(1, "--wait")
+    (Path(farm.directory) / "mesh/nodes/1/sites.json").unlink(missing_ok=True)
+    assert farm.run_command(command, 1).startswith("Unconfirmed. ")
+    farm.run_command(f"{command} --sites absent.json", 2)

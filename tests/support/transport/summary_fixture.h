@@ -25,13 +25,16 @@ struct SummaryPump {
       for (const auto& [id, value] : table) entries.push_back({id, value});
       return entries;
     };
+    contact_times.clear();
     exchange.emplace(
         context,
         SummarySource{build_table,
                       [this](NodeId id) {
                         return table.contains(id) && table.at(id) == TableEntry::kConfirmed;
                       },
-                      [](NodeId /*id*/) { return true; }, [this] { return status; }},
+                      [](NodeId /*id*/) { return true; }, [this] { return status; },
+ [this](NodeId id) { return contact_times.contains(id) ? std::optional(contact_times.at(id)) : std::nullopt; },
+ [this] { return is_waiting; }},
         HeardDevices(stored_devices,
                      [this](NodeId id, NodeId reporter) { stored_devices[id] = reporter; }));
   }
@@ -53,6 +56,8 @@ struct SummaryPump {
   DemandMeter demand;
   PumpContext context;
   std::map<NodeId, std::uint32_t> table;
+  std::map<NodeId, Instant> contact_times;
+  bool is_waiting = false;
   PumpStatus status;
   HeardDeviceMap stored_devices;
   std::optional<SummaryExchange> exchange;
@@ -98,8 +103,10 @@ class SummaryExchangeTest : public testing::TestWithParam<std::uint64_t> {
     const auto order = environment.authority.sign_revocation(std::array{id});
     for (auto& [pump_id, pump] : pumps) {
       ASSERT_TRUE(pump.revocations.add_order(order->bytes));
-      for (auto& [controller, value] : pump.table)
+      for (auto& [controller, value] : pump.table) {
         value = TableEntry::make_unconfirmed(controller, environment.get_wall_time()).value;
+        pump.contact_times[controller] = environment.now;
+      }
       pump.exchange->handle_state_change();
     }
   }

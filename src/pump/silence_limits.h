@@ -1,0 +1,36 @@
+// The limits by which a device counts as silent before an order, each with its reason.
+#pragma once
+
+#include "pump/summary_limits.h"
+#include "pump/wall_clock.h"
+
+namespace fieldmesh {
+
+/// The timers of a pump run every kSummaryInterval. A longer gap than this may lose a contact.
+inline constexpr Duration kMaxListeningGap = 5s;
+/// After a longer wait for witnesses, unanswered controllers may retry less often than they would
+/// send a keepalive.
+inline constexpr Duration kMaxListeningWait = 30s;
+/// The pumps begin a roll call, and get an order, a few seconds apart. So the asked pump must have
+/// seen a whole one missed, and every pump this much of it before the first one got the order.
+inline constexpr Duration kMinPumpSilenceTime = kRollCallTimeout - 10s;
+/// A longer silence is reported as this one, which fits in 3 bytes of LEB128.
+inline constexpr Duration kMaxPumpSilenceTime = 20 * 24h;
+/// Applies instead of kControllerSilenceTime if the contacts of a pump are unknown. By then a
+/// failover to that pump would be in its last table: it takes up to 95 s and is published within
+/// 31 s, and a pump that is cut off is silent after 125 s.
+inline constexpr Duration kUnobservedSilenceTime = 5min;
+/// Leaves room below the clock of a snapshot for every contact, even if the wall clock says 1970.
+inline constexpr WallTime kEarliestSnapshotTime{3650 * 24h};
+
+/// The error of a time in a table that is `age` before its snapshot: rounding and clock drift.
+constexpr Duration compute_time_tolerance(Duration age) {
+  return 1s + std::max(age, Duration{}) / 1000;
+}
+
+/// True if more devices are silent than flat batteries explain. They may be behind a partition.
+constexpr bool is_regional_silence(std::size_t silent_count, std::size_t device_count) {
+  return silent_count * 50 > device_count;
+}
+
+}  // namespace fieldmesh
