@@ -57,7 +57,8 @@ std::string describe_lockout(const Lockout& lockout) {
 
 Result<> run_lockout(const LockoutOptions& options, Output& output) {
   NodeConnection connection(options.connection);
-  FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites, start_pump_query(connection, options, /*needs_sites=*/false));
+  FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites,
+                       start_pump_query(connection, options, /*needs_sites=*/false));
   const std::chrono::duration<double> wait_time(options.wait ? options.connection.timeout_s : 0);
   FIELDMESH_TRY_ASSIGN(
       const Lockout lockout,

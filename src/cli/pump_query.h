@@ -16,7 +16,8 @@ void add_pump_query_options(CLI::App& command, PumpQueryOptions& options);
 /// Connects to a pump, and returns the site list. Unless `needs_sites`, a default list that is
 /// unreadable gives a warning and an empty result.
 [[nodiscard]] Result<std::vector<Site>> start_pump_query(NodeConnection& connection,
-                                                         const PumpQueryOptions& options, bool needs_sites = true);
+                                                         const PumpQueryOptions& options,
+                                                         bool needs_sites = true);
 client::RequestSender make_request_sender(NodeConnection& connection);
 /// Returns a text such as "5 s" or "3 days".
 std::string format_age(Duration age);

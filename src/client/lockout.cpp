@@ -5,7 +5,6 @@
 #include "client/revocations.h"
 #include "host/assignment_map.h"
 #include "host/text.h"
-#include "pump/silence_limits.h"
 
 namespace fieldmesh::client {
 namespace {
@@ -254,13 +253,13 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
 
 /// True if the answer excuses devices that a partition may have cut off. An order that has just
 /// crossed a heal is ahead of them, and of the evidence of when it was submitted.
-bool has_regional_silence(const Lockout& lockout) {
-  const auto is_only_silent = [](const UnconfirmedDevice& device) {
-    return device.was_silent && !device.is_out_of_service;
-  };
+bool has_regional_silence(const Lockout& lockout, const PumpSummaries& summaries) {
+  const std::size_t silent_count =
+      std::ranges::count_if(lockout.unconfirmed_controllers, [](const UnconfirmedDevice& device) {
+        return device.was_silent && !device.is_out_of_service;
+      });
   return std::ranges::any_of(lockout.unconfirmed_pumps, &UnconfirmedDevice::was_silent) ||
-         is_regional_silence(std::ranges::count_if(lockout.unconfirmed_controllers, is_only_silent),
-                             lockout.controller_count);
+         100 * silent_count > summaries.regional_percent * lockout.controller_count;
 }
 
 /// Names the first device.
@@ -391,14 +390,15 @@ QuestionWindow LockoutWatcher::update_window(const PumpSummaries& summaries) {
 
 Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   FIELDMESH_TRY_ASSIGN(const Json revocations, fetch_revocations(send_request));
-  FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries, fetch_summaries(send_request, encode_query(query_)));
+  FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries,
+                       fetch_summaries(send_request, encode_query(query_)));
   const QuestionWindow window = update_window(summaries);
   QuestionWindow contact_window = window;
   counted_revision_ = summaries.revision;
   recount_at_ = summaries.uptime + summaries.timeout;
   FIELDMESH_TRY_ASSIGN(Lockout lockout,
                        count_devices(send_request, sites_, query_, revocations, summaries, window));
-  if (lockout.is_final() && has_regional_silence(lockout)) {
+  if (lockout.is_final() && has_regional_silence(lockout, summaries)) {
     if (summaries.uptime < summaries.settled_at) {
       recount_at_ = std::min(recount_at_, summaries.settled_at);
       for (auto* devices : {&lockout.unconfirmed_pumps, &lockout.unconfirmed_controllers}) {
@@ -412,16 +412,18 @@ Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   }
   const bool is_early = summaries.uptime < started_at_.value() + 2 * summaries.timeout;
   // A pump that has just started is still asking the others.
-  lockout.is_pending = is_early && std::ranges::any_of(summaries.pumps, [&](const PumpSummary& pump) {
-                         return !pump.heard_at && !pump.unreachable_since &&
-                                (!pump.challenged_at || is_challenge_open(summaries, pump));
-                       });
+  lockout.is_pending =
+      is_early && std::ranges::any_of(summaries.pumps, [&](const PumpSummary& pump) {
+        return !pump.heard_at && !pump.unreachable_since &&
+               (!pump.challenged_at || is_challenge_open(summaries, pump));
+      });
   // A pump that has just been cut off may have missed an order.
   const bool needs_contact = lockout.is_final() || lockout.is_pending || has_challenged_;
   bool is_challenge_due = lockout.is_pending;
   for (const PumpSummary& pump : summaries.pumps) {
     const bool is_heard = is_recently_heard(summaries, pump, contact_window);
-    if (!needs_contact || judge_pump(summaries, pump, window) || (is_heard && pump.has_same_devices))
+    if (!needs_contact || judge_pump(summaries, pump, window) ||
+        (is_heard && pump.has_same_devices))
       continue;
     lockout.unconfirmed_pumps.push_back({{pump.id}, Reason::kCounting});
     is_challenge_due = true;
@@ -431,7 +433,8 @@ Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   }
   has_challenged_ = lockout.is_pending;
   if (is_challenge_due)
-    FIELDMESH_TRY(fetch_summaries(send_request, {{"challenge_before_ms", contact_window.start.count()}}));
+    FIELDMESH_TRY(
+        fetch_summaries(send_request, {{"challenge_before_ms", contact_window.start.count()}}));
   return lockout;
 }
 

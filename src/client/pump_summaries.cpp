@@ -18,6 +18,7 @@ Result<PumpSummaries> fetch_summaries(const RequestSender& send_request, Json pa
                           .uptime = Uptime{result.at("uptime_ms").get<std::int64_t>()},
                           .timeout = Uptime{result.at("timeout_ms").get<std::int64_t>()},
                           .settled_at = Uptime{result.at("settled_ms").get<std::int64_t>()},
+                          .regional_percent = result.at("regional_percent"),
 .has_all_contacts = result.at("has_all_contacts"),
                           .revision = result.at("revision"),
                           .epoch = result.at("epoch"),

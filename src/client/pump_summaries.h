@@ -39,6 +39,8 @@ struct PumpSummaries {
   std::chrono::milliseconds timeout{};
   /// Until then, devices that a healed partition had cut off may still appear.
   Uptime settled_at{};
+  /// An answer that excuses a larger share of the controllers waits until then.
+  std::size_t regional_percent = 0;
   /// SilenceProof::is_complete.
   bool has_all_contacts = false;
   std::uint64_t revision = 0;

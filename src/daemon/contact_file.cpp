@@ -90,7 +90,8 @@ Result<> save_contact_file(const std::filesystem::path& path, const ContactSnaps
                                        encode_contact_time(order.latest_at)});
   }
   for (const auto& [id, pump] : snapshot.revoked_pumps)
-    document["revoked_pumps"].push_back({id, encode_contact_time(pump.revoked_at), pump.was_silent});
+    document["revoked_pumps"].push_back(
+        {id, encode_contact_time(pump.revoked_at), pump.was_silent});
   for (const ContactSnapshot::Revocation& revocation : snapshot.revocations) {
     document["revocations"].push_back({encode_contact_time(revocation.stored_at),
                                        encode_contact_time(revocation.earliest_at),

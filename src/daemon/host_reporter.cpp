@@ -16,7 +16,8 @@ constexpr Duration kSnapshotSaveInterval = 2s;
 
 }  // namespace
 
-HostReporter::HostReporter(PumpNode& node, const std::filesystem::path& data_directory, const FarmRecords& records)
+HostReporter::HostReporter(PumpNode& node, const std::filesystem::path& data_directory,
+                           const FarmRecords& records)
     : node_(node), snapshot_path_(data_directory / "contacts.json") {
   if (auto snapshot = load_contact_file(snapshot_path_))
     node.get_summary_exchange().get_contacts().restore_snapshot(*std::move(snapshot));

@@ -11,7 +11,8 @@ namespace fieldmesh::daemon {
 
 class HostReporter {
  public:
-  HostReporter(PumpNode& node, const std::filesystem::path& data_directory, const FarmRecords& records);
+  HostReporter(PumpNode& node, const std::filesystem::path& data_directory,
+               const FarmRecords& records);
   HostReporter(const HostReporter&) = delete;
   HostReporter& operator=(const HostReporter&) = delete;
   ~HostReporter();

@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "client/firmware_progress.h"
+#include "pump/silence_limits.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -78,6 +79,7 @@ Json list_summaries(const SummarizedPump& pump, Request& request) {
           {"timeout_ms", exchange.get_challenge_timeout() / 1ms},
           {"silence_ms", kControllerSilenceTime / 1ms},
           {"settled_ms", encode_uptime(exchange.get_contacts().get_settle_time())},
+          {"regional_percent", kRegionalSilencePercent},
           {"has_all_contacts", proof.is_complete},
           {"revision", exchange.get_revision()},
           {"pump", pumps.front().at("pump")},
@@ -189,8 +191,9 @@ Json read_pump_status(const SummarizedPump& pump, Request& request) {
     Json& entries = result[name] = Json::array();
     for (const TableEntry& entry : select_table_page(*table, first_id, kPageEntryCount).first) {
       if (entry.id >= end_id) break;
-      entries.push_back({entry.id, has_times ? encode_peer_time(report.clock_offset, entry.get_last_seen_time())
-                                             : Json(entry.value)});
+      entries.push_back(
+          {entry.id, has_times ? encode_peer_time(report.clock_offset, entry.get_last_seen_time())
+                               : Json(entry.value)});
     }
   }
   return result;

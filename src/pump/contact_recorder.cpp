@@ -70,8 +70,8 @@ ConfirmationTable ContactRecorder::build_table() {
   table = restore_contacts(table, *snapshot_);
   for (TableEntry& entry : table) {
     if (!entry.is_confirmed() && find_contact_time(entry.id))
-      entry.value = std::max(
-          entry.value, TableEntry::make_unconfirmed(entry.id, snapshot_->ordered_at).value);
+      entry.value = std::max(entry.value,
+                             TableEntry::make_unconfirmed(entry.id, snapshot_->ordered_at).value);
   }
   return table;
 }
@@ -94,10 +94,9 @@ void ContactRecorder::date_contacts(ConfirmationTable& table) const {
 void ContactRecorder::detect_heal(const ConfirmationTable& table) {
   if (newly_silent_ids_.empty()) return;
   if (get_time() > get_settle_time() + kMaxListeningGap) return newly_silent_ids_.clear();
-  const std::size_t returned_count = std::ranges::count_if(newly_silent_ids_, [this](NodeId id) {
-    return find_contact_time(id) >= snapshot_at_;
-  });
-  if (!is_regional_silence(returned_count, table.size())) return;
+  const std::size_t returned_count = std::ranges::count_if(
+      newly_silent_ids_, [this](NodeId id) { return find_contact_time(id) >= snapshot_at_; });
+  if (100 * returned_count <= kRegionalSilencePercent * table.size()) return;
   // They were running, so it is this pump that could not hear them.
   newly_silent_ids_.clear();
   snapshot_.value().listening_time = 0s;
@@ -110,7 +109,8 @@ void ContactRecorder::restore_snapshot(ContactSnapshot snapshot) {
 
 void ContactRecorder::record_discarded_segment(NodeId origin) {
   // Any insider can forge `origin`, which only withholds an excuse.
-  if (get_time() <= started_at_ + kMaxListeningWait && discard_times_.size() < kMaxSummaryEntryCount) {
+  if (get_time() <= started_at_ + kMaxListeningWait &&
+      discard_times_.size() < kMaxSummaryEntryCount) {
     discard_times_[origin] = get_time();
   } else {
     listening_since_ = get_time();
@@ -140,14 +140,13 @@ bool ContactRecorder::handle_state_change(const ConfirmationTable& previous_tabl
   const WallTime ordered_at = std::chrono::floor<std::chrono::seconds>(
       std::max(context_.wall_clock.get_wall_time(), kEarliestSnapshotTime));
   std::optional<ContactSnapshot> previous = std::exchange(
-      snapshot_,
-      ContactSnapshot{
-          .digest = digest,
-          .previous_digest = take_prefix<DigestPrefix>(previous_digest_),
-          .ordered_at = ordered_at,
-          .listening_time = std::chrono::floor<std::chrono::seconds>(now - listening_since_),
-          .controllers = std::move(controllers),
-          .earliest_at = ordered_at});
+      snapshot_, ContactSnapshot{.digest = digest,
+                                 .previous_digest = take_prefix<DigestPrefix>(previous_digest_),
+                                 .ordered_at = ordered_at,
+                                 .listening_time = std::chrono::floor<std::chrono::seconds>(
+                                     now - listening_since_),
+                                 .controllers = std::move(controllers),
+                                 .earliest_at = ordered_at});
   if (const auto previous_at = std::exchange(snapshot_at_, now))
     inherit_revocations(std::move(previous).value(), *previous_at);
   ContactSnapshot& snapshot = snapshot_.value();
@@ -261,10 +260,10 @@ void ContactRecorder::compare_order_time(NodeId pump_id, const OrderEvidence& ev
 void ContactRecorder::bound_revocation_times(const Summary& summary,
                                              std::optional<Instant> heard_at) {
   SharedState& shared = shared_states_[summary.pump_id];
-  const bool has_same_history = shared.digest == digest_ ||
-                                (snapshot_at_ && shared.digest == previous_digest_ &&
-                                 summary.evidence && summary.evidence->age && heard_at &&
-                                 summary.evidence->previous_digest == snapshot_->previous_digest);
+  const bool has_same_history =
+      shared.digest == digest_ || (snapshot_at_ && shared.digest == previous_digest_ &&
+                                   summary.evidence && summary.evidence->age && heard_at &&
+                                   summary.evidence->previous_digest == snapshot_->previous_digest);
   if (!has_same_history && snapshot_at_) {
     // That pump may have stored any id as early as it last had this pump's state.
     const WallTime time = shared.signed_at ? to_snapshot_time(*shared.signed_at) : WallTime{};

@@ -157,11 +157,9 @@ void FreshnessTracker::challenge_pump(NodeId pump_id, Instant time) {
   Peer& peer = peers_.at(pump_id);
   const PumpContact& contact = peer.contact;
   // A pump that returns shows itself. The answer to an open challenge comes before the next one.
-  const bool is_open =
-      contact.challenged_at &&
-      std::max(contact.challenged_at, peer.asked_at) > context_.clock.get_time() - get_timeout();
-  if (contact.heard_at < time && !is_open && !contact.unreachable_since)
-    start_challenge(peer);
+  const bool is_open = contact.challenged_at && std::max(contact.challenged_at, peer.asked_at) >
+                                                    context_.clock.get_time() - get_timeout();
+  if (contact.heard_at < time && !is_open && !contact.unreachable_since) start_challenge(peer);
 }
 
 void FreshnessTracker::start_roll_call() {

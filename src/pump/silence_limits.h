@@ -28,9 +28,8 @@ constexpr Duration compute_time_tolerance(Duration age) {
   return 1s + std::max(age, Duration{}) / 1000;
 }
 
-/// True if more devices are silent than flat batteries explain. They may be behind a partition.
-constexpr bool is_regional_silence(std::size_t silent_count, std::size_t device_count) {
-  return silent_count * 50 > device_count;
-}
+/// Flat batteries do not explain a larger share of silent controllers. They may be behind a
+/// partition.
+inline constexpr std::size_t kRegionalSilencePercent = 2;
 
 }  // namespace fieldmesh

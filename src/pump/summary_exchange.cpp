@@ -110,7 +110,8 @@ void SummaryExchange::update_reporters(const StateDigest& previous_digest) {
   for (auto& [id, peer] : peers_) {
     if (!revocations.is_revoked(id)) continue;
     heard_devices_.attribute_missing_devices(id);
-    if (const SignedSummary* latest = overlay_.find_summary(id)) read_latest_summary(peer, latest->summary);
+    if (const SignedSummary* latest = overlay_.find_summary(id))
+      read_latest_summary(peer, latest->summary);
     const std::optional<WallTime::duration>& offset = peer.report.table_clock_offset;
     for (const TableEntry& entry : peer.report.controllers) {
       const bool is_recent =
@@ -333,9 +334,9 @@ void SummaryExchange::check_missing_devices() {
   has_new_ids_ |= std::exchange(own_id_count_, own_id_count) != own_id_count;
   // After a full list, the others ask for further ones if they need them.
   if (!has_new_ids_ || named_devices_.size() == kMaxMissingIdCount) return;
-  has_new_ids_ = !std::ranges::includes(named_devices_,
-                                        select_missing_devices(/*includes_unreachable=*/false), {},
-                                        &TableEntry::id, &TableEntry::id);
+  has_new_ids_ =
+      !std::ranges::includes(named_devices_, select_missing_devices(/*includes_unreachable=*/false),
+                             {}, &TableEntry::id, &TableEntry::id);
   if (has_new_ids_) publisher_.mark_outdated();
 }
 
@@ -399,7 +400,8 @@ void SummaryExchange::read_latest_summary(Peer& peer, const Summary& summary) {
   const WallTime signed_at =
       get_wall_time() - std::chrono::floor<WallTime::duration>(get_time() - *report.heard_at);
   report.clock_offset = signed_at - summary.signed_at;
-  report.table_clock_offset = compute_table_offset(report.evidence, signed_at, *report.clock_offset);
+  report.table_clock_offset =
+      compute_table_offset(report.evidence, signed_at, *report.clock_offset);
 }
 
 SilenceProof SummaryExchange::prove_silence(std::span<const NodeId> revoked_ids) {

@@ -34,8 +34,8 @@ SummaryPublisher::SummaryPublisher(const PumpContext& context, const SummarySour
       complete_census_(std::move(complete_census)),
       digest_(context.revocations.get_state().digest),
       summary_{.pump_id = context.identity.get_id()},
-      version_origin_(std::clamp<std::int64_t>(read_wall_origin(context).time_since_epoch().count(), 1,
-                                               kMaxSummaryVersion / 2)) {}
+      version_origin_(std::clamp<std::int64_t>(read_wall_origin(context).time_since_epoch().count(),
+                                               1, kMaxSummaryVersion / 2)) {}
 
 PumpStatus SummaryPublisher::build_status() const {
   PumpStatus status = source_.build_status();

@@ -1,8 +1,8 @@
 // Reads what a pump's summary says about its controllers from their sessions.
 #pragma once
 
-#include "pump/pump_session.h"
 #include "pump/contact_recorder.h"
+#include "pump/pump_session.h"
 
 namespace fieldmesh {
 

@@ -212,7 +212,8 @@ TEST_P(LockoutAnswerTest, OverlappingQuestionsDoNotExtendTheChallenge) {
   }
   const client::Lockout lockout = first_watcher.poll_answer(make_sender()).value();
   EXPECT_FALSE(lockout.is_pending);
-  EXPECT_EQ(lockout.unconfirmed_pumps.at(0).reason, client::UnconfirmedDevice::Reason::kUnreachable);
+  EXPECT_EQ(lockout.unconfirmed_pumps.at(0).reason,
+            client::UnconfirmedDevice::Reason::kUnreachable);
 }
 
 TEST_P(LockoutAnswerTest, PumpOutOfServiceIsWaitedForWhileItIsInContact) {

@@ -69,7 +69,8 @@ class LockoutHistory {
     farm_.submit_revocation(thief_id, *honest_pumps[0]);
     for (ModelPump* pump : honest_pumps)
       questions_.emplace_back(*pump, farm_.list_sites(), std::vector{thief_id}, get_time());
-    for (const Instant end = get_time() + 60s; !questions_.empty() && get_time() < end;) run_for(1s);
+    for (const Instant end = get_time() + 60s; !questions_.empty() && get_time() < end;)
+      run_for(1s);
     for (Question& question : questions_)
       ADD_FAILURE() << "no final answer: " << client::encode_lockout(*question.poll_answer());
     EXPECT_EQ(last_excused_ids_, std::set{flat_controller.id});
@@ -85,7 +86,10 @@ class LockoutHistory {
   struct Question {
     Question(ModelPump& asked_pump, std::vector<Site> site_list, std::vector<NodeId> named_ids,
              Instant now)
-        : pump(asked_pump), sites(std::move(site_list)), ids(std::move(named_ids)), started_at(now) {}
+        : pump(asked_pump),
+          sites(std::move(site_list)),
+          ids(std::move(named_ids)),
+          started_at(now) {}
     client::RequestSender make_sender() {
       return [this](const client::Json& request) { return pump.execute_request(request); };
     }
@@ -111,7 +115,8 @@ class LockoutHistory {
     return farm_.controllers.at(NodeId{101 + draw_number(farm_.controllers.size())});
   }
   void write_log(std::string_view text, NodeId id = kNoNode) {
-    log += fmt::format("{} ms: {} {}\n", get_time().time_since_epoch() / 1ms, text, to_underlying(id));
+    log +=
+        fmt::format("{} ms: {} {}\n", get_time().time_since_epoch() / 1ms, text, to_underlying(id));
   }
 
   /// Cuts off `pump`, and most of the controllers that it serves.
@@ -126,7 +131,8 @@ class LockoutHistory {
     write_log("cut off pump", pump.id);
   }
   void heal_partitions() {
-    for (auto& [id, pump] : farm_.pumps) pump.partition = stolen_ids_.contains(id) ? pump.partition : 0;
+    for (auto& [id, pump] : farm_.pumps)
+      pump.partition = stolen_ids_.contains(id) ? pump.partition : 0;
     for (auto& [id, controller] : farm_.controllers) controller.partition = 0;
     write_log("heal");
   }
@@ -217,7 +223,8 @@ class LockoutHistory {
     Question& question = questions_.emplace_back(pump, std::move(sites), ids, get_time());
     question.waits = draw_number(3) != 0;
     for (const auto& [id, other] : farm_.pumps) {
-      for (const auto& [device, record] : other.storage.records) question.known_ids[id].insert(device);
+      for (const auto& [device, record] : other.storage.records)
+        question.known_ids[id].insert(device);
       for (const auto& [device, reporter] : other.storage.heard_devices)
         question.known_ids[id].insert(device);
       question.states[id] = other.orders;
@@ -261,7 +268,8 @@ class LockoutHistory {
   bool was_pump_in_contact(NodeId pump_id, const std::set<NodeId>& pump_ids, Instant order_time) {
     int connected_seconds = 0;
     for (std::int64_t second = 0; second <= order_time.time_since_epoch() / 1s; ++second) {
-      const std::bitset<32>& reachable_ids = farm_.connections.at(second).at(to_underlying(pump_id));
+      const std::bitset<32>& reachable_ids =
+          farm_.connections.at(second).at(to_underlying(pump_id));
       const bool is_connected = std::ranges::any_of(
           pump_ids, [&](NodeId id) { return reachable_ids.test(to_underlying(id)); });
       connected_seconds = is_connected ? connected_seconds + 1 : 0;
@@ -278,8 +286,9 @@ class LockoutHistory {
       // No other pump can know what a silent one hears.
       if (!pump_ids.contains(pump_id) && !was_pump_in_contact(pump_id, pump_ids, order_time))
         continue;
-      ADD_FAILURE() << fmt::format("controller {} reached pump {} at {} ms", to_underlying(controller.id),
-                                   to_underlying(pump_id), time.time_since_epoch() / 1ms);
+      ADD_FAILURE() << fmt::format("controller {} reached pump {} at {} ms",
+                                   to_underlying(controller.id), to_underlying(pump_id),
+                                   time.time_since_epoch() / 1ms);
     }
   }
 
@@ -300,7 +309,8 @@ class LockoutHistory {
       if (question.known_ids.contains(id))
         known_ids.insert(question.known_ids.at(id).begin(), question.known_ids.at(id).end());
       if (question.ids.empty()) {
-        EXPECT_EQ(question.states.at(id) & ~state, 0U) << "later order at pump " << to_underlying(id);
+        EXPECT_EQ(question.states.at(id) & ~state, 0U)
+            << "later order at pump " << to_underlying(id);
       }
     }
     const Instant order_time = find_order_time(question, pump_ids);
@@ -314,7 +324,8 @@ class LockoutHistory {
       const ModelDevice& device = farm_.pumps.contains(id)
                                       ? static_cast<const ModelDevice&>(farm_.pumps.at(id))
                                       : farm_.controllers.at(id);
-      EXPECT_TRUE(device.confirmed_states.contains(state) || (state == 0 && farm_.pumps.contains(id)))
+      EXPECT_TRUE(device.confirmed_states.contains(state) ||
+                  (state == 0 && farm_.pumps.contains(id)))
           << "device " << to_underlying(id) << " has neither confirmed nor is named";
     }
     EXPECT_EQ(answer.is_complete(), named.empty());
@@ -347,14 +358,6 @@ TEST(RandomLockoutHeavyTest, EveryFinalAnswerIsTrue) {
   const std::uint64_t first_seed =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kLockoutSeedCount
                               : 0;
-  if (getenv("S")) {  // DEBUG
-    LockoutHistory history(atoll(getenv("S")));
-    history.run_faults();
-    if (!HasFailure()) history.expect_final_answers();
-    printf("COUNTS %zu %zu\n", history.final_count, history.excuse_count);
-    ASSERT_FALSE(HasFailure()) << history.log;
-    return;
-  }  // ENDDEBUG
   std::size_t final_count = 0;
   std::size_t excuse_count = 0;
   for (std::uint64_t seed = first_seed; seed < first_seed + kLockoutSeedCount; ++seed) {

@@ -45,7 +45,9 @@ void run_summary_input(ByteView input) {
 Seeds generate_summary_seeds() {
   const ByteVector changes = encode_table_changes({{NodeId{7}}}, make_seed_table());
   const Summary summary{.evidence = OrderEvidence{.silent_pumps = {{NodeId{2}, 70}}},
- .table_changes = changes, .missing_devices = {{NodeId{5}}}, .echoes = {{}}};
+                        .table_changes = changes,
+                        .missing_devices = {{NodeId{5}}},
+                        .echoes = {{}}};
   Seeds seeds;
   seeds.add_bytes(changes);
   seeds.add_bytes(sign_summary(DeviceSigner(PrivateKey{}), summary).bytes);

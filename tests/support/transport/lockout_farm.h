@@ -1,5 +1,5 @@
-// A farm of real summary exchanges, whose controllers, orders and partitions are a model. It records
-// the truth that the lockout answer is checked against.
+// A farm of real summary exchanges, whose controllers, orders and partitions are a model. It
+// records the truth that the lockout answer is checked against.
 #pragma once
 
 #include <bitset>
@@ -54,7 +54,8 @@ class ModelPump final : public ModelDevice, public Clock, public WallClock, priv
         network(environment.path, pump_id),
         environment_(environment),
         crypto_(crypto),
-        identity_(environment.authority.issue_identity(environment, pump_id, Role::kPump, kNoNode)) {
+        identity_(
+            environment.authority.issue_identity(environment, pump_id, Role::kPump, kNoNode)) {
     erase_disk();
     start_daemon();
   }
@@ -73,7 +74,8 @@ class ModelPump final : public ModelDevice, public Clock, public WallClock, priv
     state_times.clear();
   }
   void stop_daemon() {
-    if (std::exchange(is_running, false)) storage.snapshot = exchange->get_contacts().get_snapshot();
+    if (std::exchange(is_running, false))
+      storage.snapshot = exchange->get_contacts().get_snapshot();
   }
   void start_daemon() {
     is_running = true;
@@ -127,29 +129,30 @@ class ModelPump final : public ModelDevice, public Clock, public WallClock, priv
 
  private:
   SummarySource make_source() {
-    return {.build_table =
-                [this] {
-                  ConfirmationTable table;
-                  for (const auto& [device, record] : storage.records) {
-                    if (revocations->is_revoked(device)) continue;
-                    table.push_back(record.orders == orders
-                                        ? TableEntry{device, record.is_guest ? 1U : 0U}
-                                        : TableEntry::make_unconfirmed(device, record.last_seen_at));
-                  }
-                  return table;
-                },
-            .is_confirmed =
-                [this](NodeId device) {
-                  return storage.records.contains(device) &&
-                         storage.records.at(device).orders == orders;
-                },
-            .solicit_confirmation = [](NodeId /*device*/) { return true; },
-            .build_status = [] { return PumpStatus{}; },
-            .find_contact_time = [this](NodeId device) -> std::optional<Instant> {
-              if (!contact_times_.contains(device)) return std::nullopt;
-              return contact_times_.at(device);
+    return {
+        .build_table =
+            [this] {
+              ConfirmationTable table;
+              for (const auto& [device, record] : storage.records) {
+                if (revocations->is_revoked(device)) continue;
+                table.push_back(record.orders == orders
+                                    ? TableEntry{device, record.is_guest ? 1U : 0U}
+                                    : TableEntry::make_unconfirmed(device, record.last_seen_at));
+              }
+              return table;
             },
-            .is_waiting = [this] { return is_waiting(); }};
+        .is_confirmed =
+            [this](NodeId device) {
+              return storage.records.contains(device) &&
+                     storage.records.at(device).orders == orders;
+            },
+        .solicit_confirmation = [](NodeId /*device*/) { return true; },
+        .build_status = [] { return PumpStatus{}; },
+        .find_contact_time = [this](NodeId device) -> std::optional<Instant> {
+          if (!contact_times_.contains(device)) return std::nullopt;
+          return contact_times_.at(device);
+        },
+        .is_waiting = [this] { return is_waiting(); }};
   }
 
   TestEnvironment& environment_;
@@ -172,15 +175,17 @@ class LockoutFarm {
     ByteVector bytes;
   };
 
-  /// The pumps stand in a row, and each is the standby of the previous one. Controllers have the ids
-  /// from 101 on.
+  /// The pumps stand in a row, and each is the standby of the previous one. Controllers have the
+  /// ids from 101 on.
   LockoutFarm(std::uint64_t seed, std::size_t pump_count) : environment(seed) {
     for (std::uint32_t id = 1; id <= pump_count; ++id)
       pumps.try_emplace(NodeId{id}, environment, crypto_, NodeId{id});
     update_routes();
   }
 
-  std::uint32_t draw_number(std::size_t end) { return static_cast<std::uint32_t>(environment.random() % end); }
+  std::uint32_t draw_number(std::size_t end) {
+    return static_cast<std::uint32_t>(environment.random() % end);
+  }
   ModelPump& get_pump(std::uint32_t id) { return pumps.at(NodeId{id}); }
   ModelController& add_controller(std::uint32_t owner_id) {
     const NodeId id{static_cast<std::uint32_t>(101 + controllers.size())};

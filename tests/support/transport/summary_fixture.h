@@ -33,8 +33,11 @@ struct SummaryPump {
                         return table.contains(id) && table.at(id) == TableEntry::kConfirmed;
                       },
                       [](NodeId /*id*/) { return true; }, [this] { return status; },
- [this](NodeId id) { return contact_times.contains(id) ? std::optional(contact_times.at(id)) : std::nullopt; },
- [this] { return is_waiting; }},
+                      [this](NodeId id) {
+                        return contact_times.contains(id) ? std::optional(contact_times.at(id))
+                                                          : std::nullopt;
+                      },
+                      [this] { return is_waiting; }},
         HeardDevices(stored_devices,
                      [this](NodeId id, NodeId reporter) { stored_devices[id] = reporter; }));
   }
