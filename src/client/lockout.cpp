@@ -67,6 +67,7 @@ class Tally {
 
 /// The parameter `devices`, by which the pump judges silence at the order that revoked them.
 Json encode_query(const LockoutQuery& query) {
+  if (query.required_ids.empty()) return Json::object();
   return {{"devices", fmt::format("{}", fmt::join(query.required_ids, " "))}};
 }
 
@@ -465,6 +466,8 @@ Result<std::optional<Lockout>> LockoutWatcher::poll_final_answer(
 Result<Lockout> wait_for_lockout(const RequestSender& send_request, const std::vector<Site>& sites,
                                  const LockoutQuery& query,
                                  std::chrono::steady_clock::time_point deadline) {
+  // An older fieldmeshd would refuse the parameter `devices` without saying why.
+  if (!query.required_ids.empty()) FIELDMESH_TRY(fetch_summaries(send_request, {{"cached", true}}));
   LockoutWatcher watcher(sites, query);
   for (; std::chrono::steady_clock::now() < deadline;
        std::this_thread::sleep_for(kLockoutPollInterval)) {

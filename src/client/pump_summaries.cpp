@@ -12,14 +12,14 @@ std::optional<Uptime> decode_uptime(const Json& json) {
 Result<PumpSummaries> fetch_summaries(const RequestSender& send_request, Json parameters) {
   parameters["method"] = "summaries";
   FIELDMESH_TRY_ASSIGN(const Json result, send_request(parameters));
-  if (!result.contains("settled_ms"))
+  if (!result.contains("uptime_ms") || !result.contains("settled_ms"))
     return make_failure("fieldmeshd is older than this program; restart it to finish the upgrade");
   PumpSummaries summaries{.time = decode_timestamp(result.at("time_us")),
                           .uptime = Uptime{result.at("uptime_ms").get<std::int64_t>()},
                           .timeout = Uptime{result.at("timeout_ms").get<std::int64_t>()},
                           .settled_at = Uptime{result.at("settled_ms").get<std::int64_t>()},
                           .regional_percent = result.at("regional_percent"),
-.has_all_contacts = result.at("has_all_contacts"),
+                          .has_all_contacts = result.at("has_all_contacts"),
                           .revision = result.at("revision"),
                           .epoch = result.at("epoch"),
                           .state_digest = result.at("state_digest"),
