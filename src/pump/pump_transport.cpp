@@ -372,6 +372,7 @@ bool PumpTransport::screen_segment(NodeId origin, const UpHeader& header, ByteVi
     release_held_segments();
     return true;
   }
+  summaries_.get_contacts().record_discarded_segment(origin);
   // A segment under a stored session may be a replay. The reject causes a handshake.
   const bool is_challenged = !has_handshake && quarantine_.try_reserve_challenge(origin);
   if (is_challenged) replies_.push_segment(origin, encode_reject(make_reject(segment)));

@@ -32,7 +32,7 @@ inline constexpr Duration kMaxPublishBurstTime = 6s;
 inline constexpr Duration kMaxPublishInterval = 45s;
 /// Larger changes to a table go into its attachments: those beyond one fragment once they are
 /// stable, and those beyond three fragments always.
-inline constexpr std::size_t kMaxStableChangeBytes = 28;
+inline constexpr std::size_t kMaxStableChangeBytes = 25;
 inline constexpr std::size_t kMaxInlineChangeBytes = 300;
 /// A controller with a route to its pump sends a segment more often.
 inline constexpr Duration kControllerSilenceTime = kKeepaliveInterval * 5 / 4 + 5s;
