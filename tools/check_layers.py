@@ -24,7 +24,7 @@ HOST_DEPENDENCIES = {
     "radio": "host",
     "firmware": "crypto radio",
     "client": "host",
-    "authority": "crypto host pump",
+    "authority": "crypto flash host pump",
     "pump_store": "client crypto host pump",
     "station": "client crypto host pump pump_store radio",
     "daemon": "client crypto host migration pump pump_store radio",

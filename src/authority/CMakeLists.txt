@@ -1,1 +1,1 @@
-fieldmesh_add_library(authority LINK fieldmesh::host ICU::uc)
+fieldmesh_add_library(authority LINK fieldmesh::flash fieldmesh::host ICU::uc)

@@ -41,6 +41,7 @@ std::vector<std::uint32_t> AssignmentHistory::encode_words() const {
     words.insert(words.end(), ids.begin(), ids.end());
   }
   ancestry.append_words(words);
+  if (is_standby_change) append_standby_change_mark(words);
   return words;
 }
 

@@ -14,6 +14,8 @@ struct AssignmentHistory {
   /// For each id, the last version whose change of its entry may have undone a move.
   std::map<NodeId, std::uint16_t> change_versions;
   TableAncestry ancestry;
+  /// The last table differs from the one before only in its standbys.
+  bool is_standby_change = false;
 
   /// Records that `table`, of `version`, follows `previous`. Forgets the oldest changes.
   /// `redundant_ids` is as in list_redundant_ids(): the removal of their entries undoes no move.

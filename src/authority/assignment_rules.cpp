@@ -104,7 +104,30 @@ NodeIdSet list_redundant_ids(const SiteRegistry& registry, const OrderLedger& le
   return ids;
 }
 
+std::vector<NodeId> list_endable_moves(const SiteRegistry& registry, const OrderLedger& ledger,
+                                       const AssignmentMap& table) {
+  const NodeIdSet& revoked_ids = ledger.get_revoked_ids();
+  const std::vector<AssignmentMap>& previous_tables = ledger.get_assignments().previous_tables;
+  std::set<std::tuple<bool, bool, std::ptrdiff_t, NodeId>> ranked_ids;
+  for (const auto& move : table) {
+    const Site* const site = registry.find_site(move.first);
+    if (site == nullptr || site->role == Role::kPump) continue;
+    const NodeId home_id = resolve_pump(table, kNoNode, site->pump_id);
+    const bool has_effect = !revoked_ids.contains(site->id) &&
+                            (home_id != move.second || !site->former_pump_ids.empty());
+    const auto table_count = std::ranges::count_if(
+        previous_tables, [&](const AssignmentMap& other) { return other.contains(move.first); });
+    ranked_ids.emplace(has_effect, has_effect && revoked_ids.contains(home_id), table_count,
+                       move.first);
+  }
+  std::vector<NodeId> ids;
+  ids.reserve(ranked_ids.size());
+  for (const auto& entry : ranked_ids) ids.push_back(std::get<NodeId>(entry));
+  return ids;
+}
+
 Result<> withdraw_succession(OrderLedger& ledger, const Replacement& replacement, Role role) {
+  ledger.withdraw_repeated_orders(replacement.old_id);
   const AssignmentRecord& last = ledger.get_assignments();
   if (last.order_ids.contains(replacement.old_id) && !last.previous_tables.empty()) {
     const OrderLedger previous(0, {}, 0, {.table = last.previous_tables.back()});

@@ -33,4 +33,10 @@ std::optional<AssignmentMap> plan_succession(const OrderLedger& ledger,
 [[nodiscard]] Result<> withdraw_succession(OrderLedger& ledger, const Replacement& replacement,
                                            Role role);
 
+/// Returns the controllers that `table` moves singly, for OrderIntent::endable_ids. Those whose
+/// moves matter least come first: the revoked and the redundant ones, then the newest moves, and
+/// last those that would return to a revoked pump.
+std::vector<NodeId> list_endable_moves(const SiteRegistry& registry, const OrderLedger& ledger,
+                                       const AssignmentMap& table);
+
 }  // namespace fieldmesh

@@ -1,6 +1,5 @@
 #include "authority/authority.h"
 
-#include "authority/order_compaction.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
@@ -49,77 +48,61 @@ void Authority::set_pump_sites(std::span<const Site> sites) {
   set_pumps(std::move(pumps));
 }
 
+FinalKey Authority::derive_final_key() const {
+  return final_key_issuer_.derive_key(crypto_, NodeModel(ledger_).get_log().get_state());
+}
+
+void Authority::merge_order(const OrderHead& head, ByteView order) {
+  ledger_.merge_order(head, order);
+  cache_.node.reset();
+}
+
+Result<std::vector<SignedOrder>> Authority::sign_orders(const OrderIntent& intent) {
+  FIELDMESH_TRY_ASSIGN(OrderPlan plan, plan_intent(intent));
+  return sign_plan(std::move(plan));
+}
+
 Result<SignedOrder> Authority::sign_revocation(std::span<const NodeId> ids) {
-  FIELDMESH_TRY_ASSIGN(const NodeIdSet listed_ids,
-                       ledger_.record_revocation(NodeIdSet(ids.begin(), ids.end())));
-  return sign_order(listed_ids);
+  return sign_single_order({.revoked_ids = {ids.begin(), ids.end()}});
 }
 
 Result<SignedOrder> Authority::sign_assignments(const AssignmentMap& table,
                                                 std::span<const NodeId> revoked_ids,
                                                 const NodeIdSet& redundant_ids) {
-  const NodeIdSet ids(revoked_ids.begin(), revoked_ids.end());
-  FIELDMESH_TRY_ASSIGN(const NodeIdSet listed_ids,
-                       ledger_.record_assignments(table, ids, redundant_ids));
-  return sign_order(listed_ids, ledger_.get_assignments());
+  return sign_single_order({.revoked_ids = {revoked_ids.begin(), revoked_ids.end()},
+                            .table = table,
+                            .redundant_ids = redundant_ids});
 }
 
 Result<SignedOrder> Authority::sign_standbys(const StandbyMap& standbys) {
-  FIELDMESH_TRY_ASSIGN(
-      const NodeIdSet listed_ids,
-      ledger_.record_assignments(ledger_.get_assignments().table, {}, {}, standbys));
-  return sign_order(listed_ids, ledger_.get_assignments());
+  return sign_single_order({.table = ledger_.get_assignments().table, .standbys = standbys});
 }
 
 Result<SignedOrder> Authority::sign_rotation(std::optional<std::uint32_t> rotation_count) {
-  FIELDMESH_TRY(ledger_.record_rotation(rotation_count.value_or(ledger_.get_rotation_count() + 1)));
-  return sign_order({});
+  return sign_single_order(
+      {.rotation_count = rotation_count.value_or(ledger_.get_rotation_count() + 1)});
 }
 
 Result<SignedOrder> Authority::sign_cumulative_rotation(
     std::optional<std::uint32_t> rotation_count) {
-  OrderLedger next = ledger_;
-  FIELDMESH_TRY(next.record_rotation(rotation_count.value_or(next.get_rotation_count() + 1)));
-  FIELDMESH_TRY(next.record_cumulative_order());
-  ledger_ = std::move(next);
-  return sign_order(ledger_.get_revoked_ids(),
-                    ledger_.fits_in_one_order() ? ledger_.get_assignments() : AssignmentRecord{});
+  if (ledger_.get_revoked_ids().size() > kMaxOrderIdCount) {
+    return make_input_error("{} revoked ids do not fit in one order; the limit is {}",
+                            ledger_.get_revoked_ids().size(), kMaxOrderIdCount);
+  }
+  FIELDMESH_TRY_ASSIGN(std::vector<SignedOrder> orders, sign_cumulative_orders(rotation_count));
+  return std::move(orders.front());
 }
 
 Result<std::vector<SignedOrder>> Authority::sign_cumulative_orders(
     std::optional<std::uint32_t> rotation_count) {
-  std::vector<SignedOrder> orders;
-  const AssignmentRecord& assignments = ledger_.get_assignments();
-  FIELDMESH_TRY(check_order_size(assignments.table, assignments.standbys, assignments.order_ids));
-  const auto append_delegation = [&] {
-    if (ledger_.get_duty().get_serial() != 0) orders.push_back(sign_current_delegation());
-    return std::move(orders);
-  };
-  if (ledger_.get_revoked_ids().size() <= kMaxOrderIdCount) {
-    FIELDMESH_TRY_ASSIGN(orders.emplace_back(), sign_cumulative_rotation(rotation_count));
-    if (!ledger_.fits_in_one_order())
-      orders.push_back(sign_order(assignments.order_ids, assignments));
-    return append_delegation();
-  }
-  for (const LiveOrder& live_order : ledger_.get_live_orders()) {
-    // A live order that was recovered from overlapping orders may exceed kMaxOrderIdCount.
-    for (NodeIdSet remaining_ids = live_order.ids; !remaining_ids.empty();) {
-      NodeIdSet ids;
-      while (!remaining_ids.empty() && ids.size() < kMaxOrderIdCount)
-        ids.insert(remaining_ids.extract(remaining_ids.begin()));
-      orders.push_back(sign_order(ids));
-    }
-  }
-  FIELDMESH_TRY(ledger_.record_rotation(rotation_count.value_or(ledger_.get_rotation_count() + 1)));
-  orders.push_back(sign_order(assignments.order_ids, assignments));
-  return append_delegation();
+  return sign_orders({.rotation_count = rotation_count.value_or(ledger_.get_rotation_count() + 1),
+                      .is_cumulative = true});
 }
 
 Result<SignedOrder> Authority::sign_delegation(const Delegation& delegation,
                                                const NodeIdSet& pump_ids,
                                                std::uint16_t void_serial) {
-  FIELDMESH_TRY(ledger_.record_delegation(delegation, pump_ids, void_serial));
-  return sign_current_delegation();
+  return sign_single_order({.delegation = {{delegation, pump_ids, void_serial}}});
 }
 
 SignedUpdate Authority::sign_update(UpdateManifest manifest, ByteVector content) const {
@@ -151,46 +134,39 @@ PrivateKey Authority::derive_private_key(NodeId id) const {
   return crypto_.compute_prf(root_secret_, {to_bytes(kDeviceKeyLabel), encode_node_id(id)});
 }
 
-SignedOrder Authority::sign_order(const NodeIdSet& ids, const AssignmentRecord& assignments) const {
-  const std::vector<NodeId> id_list(ids.begin(), ids.end());
-  const std::vector<std::uint32_t> table_words =
-      encode_table_words(assignments.table, assignments.standbys);
-  OrderContents contents{
-      .ids = id_list, .table_version = assignments.version, .table_words = table_words};
-  const std::vector<std::uint32_t> history_words = assignments.history.encode_words();
-  if (assignments.version != 0 &&
-      contents.get_word_count() + history_words.size() <= OrderLayout::kMaxWordCount) {
-    contents.history_words = history_words;
-  }
-  ByteVector packed_words;
-  pack_order_contents(contents, packed_words);
-  return sign_contents(contents);
+Result<OrderPlan> Authority::plan_intent(const OrderIntent& intent) {
+  return plan_orders(ledger_, intent, std::move(cache_.node));
 }
 
-SignedOrder Authority::sign_current_delegation() const {
-  const DutyLedger& duty = ledger_.get_duty();
-  const ByteVector words = duty.get_newest().encode_words(duty.get_void_serial());
-  return sign_contents(
-      {.kind = OrderKind::kDelegation, .duty_serial = duty.get_serial(), .duty_words = words});
+Result<SignedOrder> Authority::sign_single_order(const OrderIntent& intent) {
+  FIELDMESH_TRY_ASSIGN(OrderPlan plan, plan_intent(intent));
+  if (plan.orders.size() != 1)
+    return make_input_error("the change needs {} orders instead of one", plan.orders.size());
+  return std::move(sign_plan(std::move(plan)).front());
 }
 
-SignedOrder Authority::sign_contents(OrderContents contents) const {
-  contents.rotation_count = ledger_.get_rotation_count();
-  SignedOrder order{.ids = {contents.ids.begin(), contents.ids.end()},
-                    .rotation_count = contents.rotation_count};
-  if (const auto token_index = ledger_.get_order_token_index()) {
-    contents.token = token_chain_.compute_token(*token_index);
+std::vector<SignedOrder> Authority::sign_plan(OrderPlan plan) {
+  ledger_ = std::move(plan.ledger);
+  cache_.node = std::move(plan.node);
+  std::optional<FinalKey> final_key;
+  if (final_key_issuer_.has_pumps())
+    final_key = final_key_issuer_.derive_key(crypto_, cache_.node->get_log().get_state());
+  std::vector<SignedOrder> orders;
+  for (const auto& [draft, state_digest] : plan.orders) {
+    OrderContents contents = draft.get_contents();
+    if (draft.token_index) contents.token = token_chain_.compute_token(*draft.token_index);
+    std::vector<KeySeal> seals;
+    if (final_key && final_key->state_digest == state_digest) {
+      seals =
+          final_key_issuer_.seal_key(crypto_, ledger_, *final_key, contents.count_seal_capacity());
+      contents.final_key = make_final_key_tag(state_digest, final_key->key.commitment);
+      contents.seals = seals;
+    }
+    orders.push_back(
+        {ByteVector(contents.get_layout().get_total_size()), draft.ids, draft.rotation_count});
+    encode_order(crypto_, signing_key_, contents, orders.back().bytes);
   }
-  std::vector<KeySeal> seals;
-  if (final_key_issuer_.has_pumps()) {
-    const FinalKey final_key = derive_final_key();
-    seals = final_key_issuer_.seal_key(crypto_, ledger_, final_key, contents.count_seal_capacity());
-    contents.final_key = make_final_key_tag(final_key.state_digest, final_key.key.commitment);
-    contents.seals = seals;
-  }
-  order.bytes.resize(contents.get_layout().get_total_size());
-  encode_order(crypto_, signing_key_, contents, order.bytes);
-  return order;
+  return orders;
 }
 
 }  // namespace fieldmesh

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "authority/final_key_issuer.h"
-#include "authority/order_ledger.h"
+#include "authority/order_planner.h"
 #include "authority/signing_key.h"
 #include "authority/token_chain.h"
 #include "core/epoch/order.h"
@@ -54,9 +54,14 @@ class Authority {
   /// Calls set_pumps() with the pumps in `sites` that are not spares.
   void set_pump_sites(std::span<const Site> sites);
   /// Returns the final key of the ledger's state.
-  FinalKey derive_final_key() const { return final_key_issuer_.derive_key(crypto_, ledger_); }
+  FinalKey derive_final_key() const;
   /// See OrderLedger::merge_order().
-  void merge_order(const OrderHead& head, ByteView order) { ledger_.merge_order(head, order); }
+  void merge_order(const OrderHead& head, ByteView order);
+
+  /// Signs the orders of plan_orders(). Changes nothing on an error.
+  [[nodiscard]] Result<std::vector<SignedOrder>> sign_orders(const OrderIntent& intent);
+
+  // These call sign_orders(). Those that return one order fail if the plan has several.
 
   /// `ids` may be unsorted, repeated or already revoked. Refuses to exceed kMaxRevokedCount.
   [[nodiscard]] Result<SignedOrder> sign_revocation(std::span<const NodeId> ids);
@@ -74,7 +79,7 @@ class Authority {
   [[nodiscard]] Result<SignedOrder> sign_cumulative_rotation(
       std::optional<std::uint32_t> rotation_count = {});
   /// As sign_cumulative_rotation(), followed by the assignment table if that order lacks it. If one
-  /// order cannot list every id, signs every live order again, and then a rotation with the table.
+  /// order cannot list every id, signs every live order again, and then the table.
   /// The last delegation follows, if there is one.
   [[nodiscard]] Result<std::vector<SignedOrder>> sign_cumulative_orders(
       std::optional<std::uint32_t> rotation_count = {});
@@ -88,13 +93,24 @@ class Authority {
   SignedUpdate sign_update(UpdateManifest manifest, ByteVector content) const;
 
  private:
+  /// The model of `ledger_`, if it has been built. A copy builds its own.
+  struct NodeCache {
+    NodeCache() = default;
+    NodeCache(const NodeCache& /*other*/) {}
+    NodeCache& operator=(const NodeCache& other) {
+      if (this != &other) node.reset();
+      return *this;
+    }
+
+    std::unique_ptr<NodeModel> node;
+  };
+
   Identity certify_public_key(const PublicKey& public_key, const Site& site) const;
   Identity certify_private_key(const PrivateKey& private_key, const Site& site) const;
   PrivateKey derive_private_key(NodeId id) const;
-  SignedOrder sign_order(const NodeIdSet& ids, const AssignmentRecord& assignments = {}) const;
-  SignedOrder sign_current_delegation() const;
-  /// Adds the rotation count, the token and the final key to `contents`.
-  SignedOrder sign_contents(OrderContents contents) const;
+  Result<OrderPlan> plan_intent(const OrderIntent& intent);
+  std::vector<SignedOrder> sign_plan(OrderPlan plan);
+  Result<SignedOrder> sign_single_order(const OrderIntent& intent);
 
   mutable HostCrypto crypto_;
   RootSecret root_secret_;
@@ -103,6 +119,7 @@ class Authority {
   TokenChain token_chain_;
   FinalKeyIssuer final_key_issuer_;
   OrderLedger ledger_;
+  NodeCache cache_;
 };
 
 }  // namespace fieldmesh

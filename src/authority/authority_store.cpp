@@ -10,7 +10,7 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
-constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 5};
+constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 6};
 constexpr std::string_view kChecksumLabel = "fieldmesh authority checksum:";
 constexpr std::string_view kFileKeyLabel = "fieldmesh authority file key:";
 
@@ -46,6 +46,9 @@ Json encode_record(const AssignmentRecord& record) {
   Json previous_tables = Json::array();
   for (const AssignmentMap& table : record.previous_tables)
     previous_tables.push_back(encode_assignments(table));
+  Json previous_standbys = Json::array();
+  for (const StandbyMap& standbys : record.previous_standbys)
+    previous_standbys.push_back(encode_standbys(standbys));
   return {{"table", encode_assignments(record.table)},
           {"version", record.version},
           {"skipped_version_count", record.skipped_version_count},
@@ -55,7 +58,11 @@ Json encode_record(const AssignmentRecord& record) {
           {"base_version", record.history.base_version},
           {"change_versions", record.history.change_versions},
           {"ancestor_hashes", record.history.ancestry.hashes},
-          {"standbys", encode_standbys(record.standbys)}};
+          {"standbys", encode_standbys(record.standbys)},
+          {"previous_standbys", previous_standbys},
+          {"standby_change", record.history.is_standby_change},
+          {"diverged", record.is_diverged},
+          {"pending", record.is_pending}};
 }
 
 AssignmentRecord convert_record(const Json& json) {
@@ -68,6 +75,15 @@ AssignmentRecord convert_record(const Json& json) {
                     json.value("change_versions", record.history.change_versions),
                     {json.value("ancestor_hashes", record.history.ancestry.hashes)}};
   record.standbys = parse_standbys(json.value("standbys", Json::array()));
+  for (const Json& standbys : json.value("previous_standbys", Json::array()))
+    record.previous_standbys.push_back(parse_standbys(standbys));
+  record.history.is_standby_change = json.value("standby_change", false);
+  record.is_diverged = json.value("diverged", false);
+  // Before version 6, a missing previous table is the only trace of a withdrawal.
+  record.is_pending = json.value(
+      "pending",
+      record.previous_tables.size() <
+          std::min<std::size_t>(record.version, AssignmentRecord::kMaxPreviousTableCount));
   return record;
 }
 
@@ -81,9 +97,13 @@ std::string format_state(const AuthorityState& state) {
   document["live_order_bytes"] = Json::array();
   for (const LiveOrder& order : state.ledger.get_live_orders()) {
     document["live_orders"].push_back(order.ids);
-    document["live_order_bytes"].push_back(order.is_withdrawn ? 0 : order.stored_bytes);
+    document["live_order_bytes"].push_back(order.is_pending ? 0 : order.stored_bytes);
   }
   document["assignments"] = encode_record(state.ledger.get_assignments());
+  const RepeatedOrders& repeated = state.ledger.get_repeated_orders();
+  document["repeated_orders"] = {{"revoked_ids", repeated.revoked_ids},
+                                 {"order_ids", repeated.order_ids},
+                                 {"table", repeated.has_table}};
   if (state.ledger.get_duty().get_serial() != 0)
     document["duty_key"] = encode_duty_ledger(state.ledger.get_duty());
   document["sites"] = state.sites;
@@ -91,6 +111,7 @@ std::string format_state(const AuthorityState& state) {
   document["revoked_by_replacement"] = state.revoked_by_replacement;
   document["spare_records"] = encode_spare_records(state.spare_records);
   document["site_revision"] = state.site_revision;
+  document["only_authenticated_lists"] = state.has_only_authenticated_lists;
   document["site_list_path"] = state.site_list_path;
   document["unreported_reassigned_ids"] = state.unreported_reassigned_ids;
   document["recovered_revoked_ids"] = state.recovered_revoked_ids;
@@ -128,6 +149,10 @@ AuthorityState convert_state(Json& document) {
       convert_record(document.at("assignments")),
       document.value("live_order_bytes", std::vector<std::size_t>{}),
       document.contains("duty_key") ? parse_duty_ledger(document.at("duty_key")) : DutyLedger{});
+  if (const auto repeated = document.find("repeated_orders"); repeated != document.end()) {
+    state.ledger.set_repeated_orders(
+        {repeated->at("revoked_ids"), repeated->at("order_ids"), repeated->at("table")});
+  }
   state.retired_keys = parse_retired_keys(document.value("retired_keys", Json::array()));
   state.revoked_by_replacement = document.value("revoked_by_replacement", NodeIdSet{});
   state.spare_records = parse_spare_records(document.value("spare_records", Json::array()));
@@ -142,6 +167,9 @@ AuthorityState convert_state(Json& document) {
   if (document.contains("changed_ms"))
     state.changed_at =
         CalendarTime{CalendarTime::duration{document.at("changed_ms").get<std::int64_t>()}};
+  // Version 5 is the first with a date, which an authority without sites has from its creation.
+  state.has_only_authenticated_lists =
+      document.value("only_authenticated_lists", state.sites.empty() && state.changed_at);
   // In version 2, skipped table versions are the only trace of a restore.
   state.is_restored =
       document.value("restored", state.ledger.get_assignments().skipped_version_count != 0);
@@ -206,6 +234,7 @@ std::map<NodeId, SpareRecord> parse_spare_records(const Json& json) {
 Result<AuthorityState> create_authority_state(std::string_view passphrase, Entropy& entropy) {
   const auto secret = entropy.generate_array<RootSecret>();
   AuthorityState state{.root_key = Authority(secret, {}).get_root_key(),
+                       .has_only_authenticated_lists = true,
                        .changed_at = get_calendar_time(),
                        .file_key = derive_file_key(secret)};
   FIELDMESH_TRY_ASSIGN(state.sealed_secret, seal_with_new_passphrase(secret, passphrase, entropy));

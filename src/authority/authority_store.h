@@ -30,6 +30,8 @@ struct AuthorityState {
   /// Counts the changes of `sites`, so that two site lists can be ordered. It is 0 until this
   /// authority has written an authenticated list.
   std::uint64_t site_revision = 0;
+  /// No version that writes lists without a MAC has used this authority.
+  bool has_only_authenticated_lists = false;
   /// Where the site list was last written, relative to the authority's directory.
   std::string site_list_path;
   /// The controllers whose change of pump no run of `provision` has reported yet.

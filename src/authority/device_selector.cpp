@@ -61,6 +61,9 @@ Result<NodeId> resolve_selector(const SiteRegistry& registry, const DeviceSelect
       if (fold_lookup_name(registry.find_site(id)->name) == fold_lookup_name(selector.text))
         matches.insert(id);
     }
+    // As in resolve_device(), a retired site counts only if no other has the name.
+    const auto is_retired = [&](NodeId id) { return registry.find_site(id)->is_retired; };
+    if (!std::ranges::all_of(matches, is_retired)) std::erase_if(matches, is_retired);
   }
   // Outside a column of ids, "2.0" is a site name.
   const auto parse_id = selector.kind == Kind::kId ? parse_id_cell : parse_node_id;

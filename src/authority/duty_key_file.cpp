@@ -1,5 +1,7 @@
 #include "authority/duty_key_file.h"
 
+#include <sys/stat.h>
+
 #include "authority/passphrase.h"
 #include "host/json_document.h"
 
@@ -71,6 +73,18 @@ Result<DutyKeyFile> parse_duty_key_file(std::string text, const std::filesystem:
   return parse_document<DutyKeyFile>(
       std::move(text), path, kDutyKeyFormat,
       [](const std::string& json) { return Json::parse(json); }, convert_file);
+}
+
+Result<FileDescriptor> lock_duty_key_file(const std::filesystem::path& path) {
+  FIELDMESH_TRY(load_duty_key_file(path));  // For the error of a missing or wrong file.
+  FIELDMESH_TRY_ASSIGN(FileDescriptor lock, lock_path(path));
+  // Saving replaces the file, so the previous holder may have done that after this one opened it.
+  struct stat locked_file {};
+  struct stat named_file {};
+  if (::fstat(lock.get(), &locked_file) != 0 || ::stat(path.c_str(), &named_file) != 0 ||
+      locked_file.st_ino != named_file.st_ino)
+    return make_failure("{} is in use by another process", path.native());
+  return lock;
 }
 
 Result<DutyKeyFile> load_duty_key_file(const std::filesystem::path& path) {

@@ -25,6 +25,8 @@ struct DutyKeyFile {
 /// Errors name `path`, from which `text` was read.
 [[nodiscard]] Result<DutyKeyFile> parse_duty_key_file(std::string text,
                                                       const std::filesystem::path& path);
+/// Fails while another process has the lock. Take it before loading a file that will be saved.
+[[nodiscard]] Result<FileDescriptor> lock_duty_key_file(const std::filesystem::path& path);
 [[nodiscard]] Result<DutyKeyFile> load_duty_key_file(const std::filesystem::path& path);
 [[nodiscard]] Result<> save_duty_key_file(const std::filesystem::path& path,
                                           const DutyKeyFile& file, bool may_overwrite);

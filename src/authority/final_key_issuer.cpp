@@ -14,20 +14,6 @@ namespace {
 constexpr std::string_view kFinalKeySeedLabel = "fieldmesh final key seed:";
 constexpr std::string_view kFinalKeyLabel = "fieldmesh final key:";
 
-/// Returns the state digest of a node that has received every order of `ledger`.
-StateDigest compute_ledger_digest(Crypto& crypto, const OrderLedger& ledger) {
-  RevocationState state{.rotation_count = ledger.get_rotation_count(),
-                        .duty = ledger.get_duty().compute_summary()};
-  const AssignmentRecord& record = ledger.get_assignments();
-  state.assignments.add_table(
-      {record.version,
-       compute_table_hash(crypto, encode_table_words(record.table, record.standbys))});
-  std::vector<EncodedId> ids;
-  ids.reserve(ledger.get_revoked_ids().size());
-  for (const NodeId id : ledger.get_revoked_ids()) ids.push_back(encode_node_id(id));
-  return compute_state_digest(crypto, state, ids);
-}
-
 /// The directions of a field's corners.
 constexpr std::array<SitePosition, 4> kDiagonals{{{-1, -1}, {1, 1}, {-1, 1}, {1, -1}}};
 
@@ -69,12 +55,11 @@ FinalKeyIssuer::FinalKeyIssuer(Crypto& crypto, const Secret<32>& root_secret,
   crypto_sign_ed25519_sk_to_curve25519(agreement_key_.data(), signing_key.data());
 }
 
-FinalKey FinalKeyIssuer::derive_key(Crypto& crypto, const OrderLedger& ledger) const {
-  const StateDigest digest = compute_ledger_digest(crypto, ledger);
-  const Epoch epoch = ledger.get_epoch();
+FinalKey FinalKeyIssuer::derive_key(Crypto& crypto, const RevocationState& state) const {
+  const StateDigest& digest = state.digest;
   for (std::uint32_t counter = 0;; ++counter) {
     const EpochKey key =
-        bind_key(crypto, epoch, digest,
+        bind_key(crypto, state.epoch, digest,
                  take_prefix<SymmetricKey>(crypto.compute_prf(
                      seed_, {to_bytes(kFinalKeyLabel), digest, encode_integer<4>(counter)})));
     if (has_final_rank(key.commitment) && key.get_id() != kNoKeyId) return {digest, key};

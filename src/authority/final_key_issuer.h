@@ -30,7 +30,7 @@ class FinalKeyIssuer {
   bool has_pumps() const { return !pumps_.empty(); }
 
   /// The key depends only on the root secret and the state, so copies of an authority agree on it.
-  FinalKey derive_key(Crypto& crypto, const OrderLedger& ledger) const;
+  FinalKey derive_key(Crypto& crypto, const RevocationState& state) const;
   /// Returns seals for up to `max_count` pumps that `ledger` does not revoke.
   std::vector<KeySeal> seal_key(Crypto& crypto, const OrderLedger& ledger,
                                 const FinalKey& final_key, std::size_t max_count) const;

@@ -112,6 +112,16 @@ std::size_t count_packed_bytes(const NodeIdSet& ids) {
       contents.get_layout(OrderLayout::count_extension_bytes(contents.count_seal_capacity())));
 }
 
+std::vector<NodeIdSet> split_order_ids(NodeIdSet ids) {
+  std::vector<NodeIdSet> parts;
+  while (ids.size() > kMaxOrderIdCount) {
+    NodeIdSet& part = parts.emplace_back();
+    while (part.size() < kMaxOrderIdCount) part.insert(part.end(), ids.extract(ids.begin()));
+  }
+  parts.push_back(std::move(ids));
+  return parts;
+}
+
 NodeIdSet absorb_orders(const CompactionRequest& request) {
   MergedOrder merged(request);
   // An order with a table replaces the previous one, so it does not lengthen a node's log.

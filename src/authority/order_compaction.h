@@ -15,6 +15,10 @@ std::size_t count_unpacked_bytes(std::size_t id_count);
 /// Returns the most that a new order takes of it, which it does with as many seals as fit.
 std::size_t count_packed_bytes(const NodeIdSet& ids);
 
+/// Divides a live order that was recovered from overlapping ones, which may exceed
+/// kMaxOrderIdCount.
+std::vector<NodeIdSet> split_order_ids(NodeIdSet ids);
+
 struct CompactionRequest {
   /// The ids of the new order.
   const NodeIdSet& ids;

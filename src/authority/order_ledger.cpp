@@ -1,6 +1,7 @@
 #include "authority/order_ledger.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "authority/order_compaction.h"
 #include "host/order_ids.h"
@@ -14,14 +15,10 @@ static_assert(OrderLedger::kMaxLiveOrderCount + kMaxDutySerialCount * (kMaxDutyI
               kMaxStoredOrderCount);
 static_assert(OrderLedger::kMaxLiveOrderBytes < kMaxStoredOrderBytes);
 
-/// The most that kMaxRevokedCount ids below kIndexedIdLimit take after compaction.
-constexpr std::size_t kFullStateBytes = 78'000;
 /// Prevents one mistyped count from exhausting the range, which cannot be undone.
 constexpr std::uint32_t kMaxRotationStep = 10000;
 /// The orders that a restore assumes to be missing. A reused token only slows its order down.
 constexpr int kRestoreSkipCount = 4;
-/// The number of consecutive replacements with moves that can be withdrawn.
-constexpr std::size_t kMaxPreviousTableCount = 4;
 
 bool has_common_id(const NodeIdSet& left, const NodeIdSet& right) {
   if (left.size() > right.size()) return has_common_id(right, left);
@@ -132,11 +129,20 @@ Result<NodeIdSet> OrderLedger::record_ids(const NodeIdSet& ids, bool has_table) 
         "limit is {}; revoke the ids in several orders",
         required_ids.size(), required_ids.size() - new_id_count, kMaxOrderIdCount);
   }
-  if (new_id_count == 0) return required_ids;  // Up-to-date nodes will not store this order.
+  if (new_id_count == 0) {
+    // Up-to-date nodes will not store this order, unless it raises the rotation count.
+    const auto is_repeated = [&](const LiveOrder& order) {
+      return order.is_pending && is_covered_by(order, required_ids);
+    };
+    if (std::ranges::any_of(live_orders_, is_repeated))
+      FIELDMESH_TRY(record_rotation(rotation_count_ + 1));
+    record_repetition(required_ids);
+    return required_ids;
+  }
 
   std::vector<const LiveOrder*> others;
   for (const LiveOrder& order : live_orders_) {
-    if (order.is_withdrawn && !has_table &&
+    if (order.is_pending && !has_table &&
         required_ids.size() + order.ids.size() <= kMaxOrderIdCount)
       required_ids.insert(order.ids.begin(), order.ids.end());
     if (!is_covered_by(order, required_ids)) others.push_back(&order);
@@ -144,16 +150,6 @@ Result<NodeIdSet> OrderLedger::record_ids(const NodeIdSet& ids, bool has_table) 
   LiveOrder merged{
       absorb_orders({required_ids, others, new_id_count, has_table, count_reserved_bytes()})};
   merged.stored_bytes = count_packed_bytes(merged.ids);
-  std::size_t log_bytes = count_reserved_bytes() + merged.stored_bytes;
-  std::size_t freed_bytes = 0;
-  for (const LiveOrder& order : live_orders_)
-    (is_covered_by(order, merged.ids) ? freed_bytes : log_bytes) += order.stored_bytes;
-  if (log_bytes > kMaxLiveOrderBytes && merged.stored_bytes > freed_bytes) {
-    return make_input_error(
-        "cannot revoke {} more ids: the orders would take {} bytes on each node, and the limit is "
-        "{}",
-        new_id_count, log_bytes, kMaxLiveOrderBytes);
-  }
   insert_live_order(merged);
   advance_token_index();
   return std::move(merged.ids);
@@ -203,7 +199,7 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, co
   if (!is_retained) listed_ids = std::move(repeating_ids);
   FIELDMESH_TRY(check_order_size(table, next_standbys, listed_ids));
   if (table != assignments_.table || next_standbys != assignments_.standbys ||
-      assignments_.skipped_version_count != 0) {
+      assignments_.skipped_version_count != 0 || assignments_.is_diverged) {
     const std::uint32_t version = assignments_.version + assignments_.skipped_version_count + 1;
     if (version > UINT16_MAX || rotation_count_ > get_max_rotation_count(version)) {
       return make_input_error("assignment version {} exceeds the range of epochs", version);
@@ -212,14 +208,21 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, co
         .table = table, .version = static_cast<std::uint16_t>(version), .standbys = next_standbys};
     std::vector<AssignmentMap>& tables = next.assignments_.previous_tables;
     tables = assignments_.previous_tables;
-    if (tables.size() == kMaxPreviousTableCount) tables.erase(tables.begin());
+    if (tables.size() == AssignmentRecord::kMaxPreviousTableCount) tables.erase(tables.begin());
     tables.push_back(assignments_.table);
+    std::vector<StandbyMap>& standby_maps = next.assignments_.previous_standbys;
+    standby_maps = assignments_.previous_standbys;
+    if (standby_maps.size() == AssignmentRecord::kMaxPreviousTableCount)
+      standby_maps.erase(standby_maps.begin());
+    standby_maps.push_back(assignments_.standbys);
     AssignmentHistory& history = next.assignments_.history;
     history.base_version = next.assignments_.version;
     if (assignments_.skipped_version_count == 0) {
       history = assignments_.history;
       history.record_table(assignments_.table, table, next.assignments_.version, redundant_ids);
     }
+    history.is_standby_change =
+        table == assignments_.table && next_standbys != assignments_.standbys;
     history.ancestry = assignments_.history.ancestry;
     // No node needs version 0, which has no table.
     history.ancestry.record_table(assignments_.table, assignments_.standbys,
@@ -227,18 +230,58 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, co
     if (next.token_index_ == token_index_) next.advance_token_index();
   }
   next.assignments_.order_ids = listed_ids;
+  next.assignments_.is_pending = false;
+  if (next.assignments_.version != assignments_.version || assignments_.is_pending)
+    next.record_repetition(listed_ids);
   next.assignments_.retained_bytes =
       is_retained ? count_table_bytes() : assignments_.retained_bytes;
   *this = std::move(next);
   return listed_ids;
 }
 
+void OrderLedger::record_repetition(const NodeIdSet& ids) {
+  for (LiveOrder& order : live_orders_) {
+    if (order.is_pending && std::ranges::includes(ids, order.ids)) order.is_pending = false;
+  }
+}
+
+void OrderLedger::withdraw_repeated_orders(NodeId id) {
+  if (!repeated_orders_.revoked_ids.contains(id)) return;
+  assignments_.is_pending |= repeated_orders_.has_table;
+  for (LiveOrder& order : live_orders_)
+    order.is_pending |= has_common_id(order.ids, repeated_orders_.order_ids);
+  repeated_orders_ = {};
+}
+
+bool OrderLedger::merge_smallest_orders() {
+  const auto is_single = [](const LiveOrder& order) { return order.ids.size() == 1; };
+  // Only a recovery without the nodes' orders records so many. No order can replace those.
+  const bool is_unknown =
+      std::cmp_greater(std::ranges::count_if(live_orders_, is_single), kMaxOrderIdCount);
+  LiveOrder merged{.is_pending = !is_unknown};
+  std::size_t freed_bytes = 0;
+  std::size_t order_count = 0;
+  for (const LiveOrder& order : live_orders_) {
+    if (is_unknown ? !is_single(order) : merged.ids.size() + order.ids.size() > kMaxOrderIdCount)
+      break;
+    merged.ids.insert(order.ids.begin(), order.ids.end());
+    freed_bytes += order.stored_bytes;
+    ++order_count;
+  }
+  merged.stored_bytes = is_unknown ? merged.ids.size() * kFullStateBytes / kMaxRevokedCount
+                                   : count_packed_bytes(merged.ids);
+  if (order_count == 0 || merged.stored_bytes >= freed_bytes) return false;
+  insert_live_order(merged);
+  return true;
+}
+
 Result<> OrderLedger::withdraw_revocation(NodeId id) {
   if (revoked_ids_.erase(id) == 0) return make_input_error("id {} is not revoked", id);
-  assignments_.order_ids.erase(id);
+  withdraw_repeated_orders(id);
+  // The operator destroys every order that lists `id`, with whatever else it holds.
+  assignments_.is_pending |= assignments_.order_ids.erase(id) != 0;
   for (LiveOrder& order : live_orders_) {
-    if (order.ids.erase(id) != 0)
-      order.is_withdrawn = order.ids.size() > OrderLayout::kMaxSingleChunkIdCount;
+    if (order.ids.erase(id) != 0) order.is_pending = order.ids.size() <= kMaxOrderIdCount;
   }
   std::erase_if(live_orders_, [](const LiveOrder& order) { return order.ids.empty(); });
   std::ranges::stable_sort(live_orders_, {}, get_id_count);
@@ -248,6 +291,11 @@ Result<> OrderLedger::withdraw_revocation(NodeId id) {
 void OrderLedger::withdraw_table() {
   assignments_.table = assignments_.previous_tables.back();
   assignments_.previous_tables.pop_back();
+  if (!assignments_.previous_standbys.empty()) {
+    assignments_.standbys = assignments_.previous_standbys.back();
+    assignments_.previous_standbys.pop_back();
+  }
+  assignments_.is_pending = true;
 }
 
 Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
@@ -280,17 +328,12 @@ Result<> OrderLedger::record_delegation(const Delegation& delegation, const Node
     return make_input_error("--void is {}, but the last serial is {}", void_serial, serial);
   DutyLedger next = duty_;
   next.add_delegation(delegation, pump_ids, void_serial);
-  std::size_t log_bytes = count_table_bytes() + next.count_retired_bytes();
-  for (const LiveOrder& order : live_orders_) log_bytes += order.stored_bytes;
-  // A cancellation only adds its own order to what the nodes can already hold.
-  const bool is_log_full =
-      delegation.id_limit != 0 && next.get_records().size() > 1 && log_bytes > kMaxLiveOrderBytes;
-  if (is_log_full || serial + serial_count - next.get_void_serial() > kMaxDutySerialCount) {
+  if (serial + serial_count - next.get_void_serial() > kMaxDutySerialCount) {
     return make_input_error(
         "nodes have no room for the orders of another retired duty key. Check that `fieldmesh "
         "lockout` says Yes or Up to date, so that no such order is still cut off, and add --void "
         "{}",
-        is_log_full ? serial : serial - 1);
+        serial - 1);
   }
   duty_ = std::move(next);
   advance_token_index();
@@ -358,6 +401,10 @@ void OrderLedger::drop_diverged_table(AssignmentTableId table_in_force) {
        ancestry.is_too_short_for(table_in_force, assignments_.version))) {
     assignments_ = {};
   }
+}
+
+void OrderLedger::record_diverged_tables(std::uint16_t version) {
+  if (version == assignments_.version) assignments_.is_pending = assignments_.is_diverged = true;
 }
 
 void OrderLedger::merge_revocation(const NodeIdSet& ids) {

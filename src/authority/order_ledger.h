@@ -1,4 +1,4 @@
-// The authority's model of a node's order log, and the compaction policy that bounds the log.
+// The authority's record of its orders, and the compaction policy that bounds the log.
 //
 // A node drops an order when a single newer order lists all of its ids. The authority therefore
 // compacts every log by repeating the ids of earlier orders in a new one. Small orders spread
@@ -22,6 +22,9 @@ using NodeIdSet = std::set<NodeId>;
 
 /// The last assignment table that was signed.
 struct AssignmentRecord {
+  /// The number of consecutive replacements with moves that can be withdrawn.
+  static constexpr std::size_t kMaxPreviousTableCount = 4;
+
   AssignmentMap table;
   std::uint16_t version = 0;
   /// Versions after `version` that orders missing from a restored backup may have used.
@@ -36,6 +39,12 @@ struct AssignmentRecord {
   StandbyMap standbys;
   /// What earlier tables take of a node's log for good, because their ids were too many to repeat.
   std::size_t retained_bytes = 0;
+  /// The standbys of the last of `previous_tables`, as far as they are known.
+  std::vector<StandbyMap> previous_standbys;
+  /// No order that is to be submitted carries this table, so the next plan must.
+  bool is_pending = false;
+  /// Nodes also count another table of this version in their state, until the next version.
+  bool is_diverged = false;
 };
 
 /// A revocation that no later order covers.
@@ -43,8 +52,18 @@ struct LiveOrder {
   NodeIdSet ids;
   /// What it takes of a node's kMaxStoredOrderBytes.
   std::size_t stored_bytes = 0;
-  /// It was withdrawn, so nodes hold the orders that it absorbed until a later one repeats it.
-  bool is_withdrawn = false;
+  /// No order that is to be submitted lists exactly these ids, as after a withdrawal. Nodes hold
+  /// the orders that it absorbed until the next plan repeats it.
+  bool is_pending = false;
+};
+
+/// The pending orders that the last revocation with any has repeated. The operator destroys them
+/// with it, so its withdrawal makes them pending again.
+struct RepeatedOrders {
+  NodeIdSet revoked_ids;
+  /// One id of each live order.
+  NodeIdSet order_ids;
+  bool has_table = false;
 };
 
 /// Fails unless one order holds `table`, `standbys` and `ids`.
@@ -57,9 +76,11 @@ class OrderLedger {
   /// the orders that it covers.
   static constexpr std::size_t kMaxLiveOrderCount = 320;
   static constexpr std::size_t kMaxLiveOrderBytes = 80'000;
+  /// The most that kMaxRevokedCount ids below kIndexedIdLimit take after compaction.
+  static constexpr std::size_t kFullStateBytes = 78'000;
 
   OrderLedger() = default;
-  /// An order without an entry in `stored_bytes` is not packed, and one with 0 is withdrawn.
+  /// An order without an entry in `stored_bytes` is not packed, and one with 0 is pending.
   OrderLedger(std::uint32_t rotation_count, const std::vector<NodeIdSet>& live_orders,
               std::uint16_t token_index = 0, AssignmentRecord assignments = {},
               const std::vector<std::size_t>& stored_bytes = {}, DutyLedger duty = {});
@@ -74,23 +95,35 @@ class OrderLedger {
   const DutyLedger& get_duty() const { return duty_; }
   /// The epoch of a node that has received every order.
   Epoch get_epoch() const;
+  const RepeatedOrders& get_repeated_orders() const { return repeated_orders_; }
   /// Their id sets are disjoint.
   const std::vector<LiveOrder>& get_live_orders() const { return live_orders_; }
-  /// Returns a lower bound on the further ids that can be revoked. An id from kIndexedIdLimit on
-  /// counts twice.
+  /// Returns a lower bound on the further ids that can be revoked without ending a move. An id
+  /// from kIndexedIdLimit on counts twice.
   std::size_t count_remaining_ids() const;
   /// True if one order may list every revoked id beside the assignment table, if there is one.
   /// Every later table repeats the ids of such an order, so they must be few.
   bool fits_in_one_order() const;
 
+  // These do not check a node's room; plan_orders() does.
+
   /// Returns the ids that the order must list: `ids`, and those of the orders that it replaces.
-  /// Changes nothing on an error, or if all of `ids` are already revoked.
+  /// Changes nothing on an error.
   [[nodiscard]] Result<NodeIdSet> record_revocation(const NodeIdSet& ids);
   /// As record_revocation(), for an order that also carries `table`. `ids` may be empty.
   /// Without `standbys`, those of the last table stay.
   [[nodiscard]] Result<NodeIdSet> record_assignments(
       const AssignmentMap& table, const NodeIdSet& ids, const NodeIdSet& redundant_ids = {},
       const std::optional<StandbyMap>& standbys = {});
+  /// Records an order that lists `ids`, so that no live order among them is pending.
+  void record_repetition(const NodeIdSet& ids);
+  /// Records that nodes lack the table.
+  void record_pending_table() { assignments_.is_pending = true; }
+  void set_repeated_orders(RepeatedOrders orders) { repeated_orders_ = std::move(orders); }
+  /// Makes get_repeated_orders() pending if they were signed with the revocation of `id`.
+  void withdraw_repeated_orders(NodeId id);
+  /// Merges the smallest live orders into a pending one. Returns false if that saves nothing.
+  bool merge_smallest_orders();
   /// Forgets the revocation of `id`, so that no later order repeats it.
   [[nodiscard]] Result<> withdraw_revocation(NodeId id);
   /// Forgets the last table, so that later orders build on the one before, which must be known.
@@ -111,6 +144,8 @@ class OrderLedger {
   /// Forgets the tables if they do not descend from `table_in_force`, so that merge_order() adopts
   /// it.
   void drop_diverged_table(AssignmentTableId table_in_force);
+  /// Records that nodes hold several tables of `version`.
+  void record_diverged_tables(std::uint16_t version);
   /// Adds ids that an earlier copy of this authority has revoked in one order.
   void merge_revocation(const NodeIdSet& ids);
   /// Skips the table versions that orders signed after the backup have probably used.
@@ -138,6 +173,7 @@ class OrderLedger {
   NodeIdSet revoked_ids_;
   AssignmentRecord assignments_;
   DutyLedger duty_;
+  RepeatedOrders repeated_orders_;
 };
 
 }  // namespace fieldmesh

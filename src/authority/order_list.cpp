@@ -100,6 +100,11 @@ Result<NodeRecords> adopt_order_list(const std::filesystem::path& path, Authorit
   FIELDMESH_TRY_ASSIGN(const VerifiedList list, load_verified_list(path, state.root_key));
   if (!list.root_orders.empty()) state.ledger.drop_diverged_table(list.root_orders.rbegin()->first);
   for (const auto& [table_id, order] : list.root_orders) merge_order(state.ledger, order);
+  for (const auto& [table_id, order] : list.root_orders) {
+    const auto next = list.root_orders.upper_bound(table_id);
+    if (next != list.root_orders.end() && next->first.version == table_id.version)
+      state.ledger.record_diverged_tables(table_id.version);
+  }
   for (const ByteVector& order : list.duty_orders) merge_order(state.ledger, order);
   return list.records;
 }

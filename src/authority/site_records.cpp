@@ -1,5 +1,7 @@
 #include "authority/site_records.h"
 
+#include <utility>
+
 #include "authority/assignment_rules.h"
 #include "host/site_list.h"
 
@@ -19,6 +21,7 @@ struct SiteRecords {
   /// Only these are authenticated by `revoked_ids_mac`, which earlier programs did not write.
   NodeIdSet revoked_ids;
   std::optional<Digest> revoked_ids_mac;
+  int version = kSiteListFormat.version;
 };
 
 Secret<32> compute_records_mac(const SiteRecords& records, const AuthorityState& state) {
@@ -37,7 +40,8 @@ Secret<32> compute_revoked_ids_mac(const NodeIdSet& ids, const Digest& records_m
 }
 
 SiteRecords convert_site_records(nlohmann::ordered_json& document) {
-  if (!document.contains("revision")) return {.sites = document.at("sites")};
+  if (!document.contains("revision"))
+    return {.sites = document.at("sites"), .version = document.at("version")};
   SiteRecords records{document.at("revision"), parse_retired_keys(document.at("retired_keys")),
                       document.at("sites"), parse_spare_records(document.at("spare_records")),
                       parse_hex_field<Digest>(document, "mac")};
@@ -159,6 +163,9 @@ Result<> check_site_records(const SiteRecords& records, const AuthorityState& st
         "it has revision {}, and the backup has the later revision {}; use the newest copy",
         records.revision, state.site_revision);
   }
+  if (records.revision == 0 && (records.version != 1 || state.has_only_authenticated_lists)) {
+    return make_input_error("it has no revision, so it was edited or belongs to another network");
+  }
   // A later revision may have withdrawn a replacement.
   if (state.site_revision != 0 && records.revision > state.site_revision) return {};
   FIELDMESH_TRY(check_devices_kept(state.sites, records.sites));
@@ -194,6 +201,11 @@ std::vector<const Site*> list_assigned_controllers(const std::vector<Site>& prev
   return controllers;
 }
 
+void prepare_site_list(AuthorityState& state) {
+  // The previous list may still name these ids as revoked.
+  if (!std::exchange(state.withdrawn_ids, {}).empty()) ++state.site_revision;
+}
+
 Result<> save_site_records(const std::filesystem::path& path, const AuthorityState& state) {
   const SiteRecords records{state.site_revision, state.retired_keys, state.sites,
                             state.spare_records};
@@ -213,6 +225,11 @@ Result<> save_site_records(const std::filesystem::path& path, const AuthoritySta
 bool is_newer_site_list(const std::filesystem::path& path, const AuthorityState& state) {
   const auto list = load_document(path, kSiteListFormat, convert_site_revision);
   return list && list->first == encode_hex(state.root_key) && list->second > state.site_revision;
+}
+
+bool can_replace_site_list(const std::filesystem::path& path, const AuthorityState& state) {
+  const auto list = load_document(path, kSiteListFormat, convert_site_revision);
+  return list && list->first == encode_hex(state.root_key) && list->second <= state.site_revision;
 }
 
 Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& state) {

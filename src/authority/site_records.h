@@ -14,12 +14,18 @@ void replace_sites(AuthorityState& state, const std::vector<Site>& sites);
 std::vector<const Site*> list_assigned_controllers(const std::vector<Site>& previous_sites,
                                                    const std::vector<Site>& sites);
 
+/// Call it before saving `state`, if save_site_records() follows.
+void prepare_site_list(AuthorityState& state);
+
 /// Writes the site list of the unlocked `state`.
 [[nodiscard]] Result<> save_site_records(const std::filesystem::path& path,
                                          const AuthorityState& state);
 
 /// Returns true if `path` is a site list of this network with a later revision than `state`.
 bool is_newer_site_list(const std::filesystem::path& path, const AuthorityState& state);
+
+/// Returns true if `path` is a site list of this network with no later revision than `state`.
+bool can_replace_site_list(const std::filesystem::path& path, const AuthorityState& state);
 
 /// Takes over the records of the site list at `path`. Fails if it was edited, belongs to another
 /// network or is older than the unlocked `state`. Discard `state` after an error.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "core/limits.h"
 #include "host/field_center.h"
@@ -11,11 +12,16 @@
 namespace fieldmesh {
 namespace {
 
-/// A new name alone is a renaming, and a new position alone is a correction.
+bool is_distant(const Site& site, const RosterEntry& entry) {
+  return is_distant(FormerSite{.position = site.position, .geo_position = site.geo_position},
+                    entry);
+}
+
+/// A new name alone is a renaming, and a new position alone is a correction. A position that was
+/// only rounded or measured again is not new.
 bool is_move(const Site& site, const RosterEntry& entry) {
-  if (site.name.empty() || entry.name.empty() || entry.name == site.name) return false;
-  if (site.geo_position && entry.geo_position) return site.geo_position != entry.geo_position;
-  return site.position && entry.position && site.position != entry.position;
+  return !site.name.empty() && !entry.name.empty() && entry.name != site.name &&
+         is_distant(site, entry);
 }
 
 void record_revoked_count(const NodeIdSet& revoked_ids, Site& site) {
@@ -53,13 +59,27 @@ std::vector<NodeId> SiteRegistry::find_ids_by_name(std::string_view name) const 
 Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
   FIELDMESH_TRY(check_replacements(roster));
   RosterChanges changes;
+  changes.continued_ids = continue_revoked_sites(roster);
+  const NodeIdSet continued_ids(changes.continued_ids.begin(), changes.continued_ids.end());
   const std::vector<Site> previous_sites = sites_;
+  const auto is_revoked_pump = [&](NodeId id) {
+    const Site* const site = find_site(id);  // Resolves the id of a replaced pump.
+    return revoked_ids_.contains(site != nullptr ? site->id : id);
+  };
+  std::vector<const Site*> pumps;
   for (const RosterEntry& entry : roster) {
+    if (entry.role == Role::kPump && !entry.is_spare && !is_revoked_pump(entry.id))
+      pumps.push_back(&entry);
+  }
+  for (RosterEntry entry : roster) {
     if (revoked_ids_.contains(entry.id)) {
       changes.skipped_ids.push_back(entry.id);
       continue;
     }
-    FIELDMESH_TRY(add_context(fmt::format("row {}", entry.row_number), merge_entry(entry)));
+    if (!entry.has_explicit_pump && is_revoked_pump(entry.pump_id) && !pumps.empty())
+      entry.pump_id = find_nearest_pump(entry, pumps).value_or(entry.pump_id);
+    FIELDMESH_TRY(add_context(fmt::format("row {}", entry.row_number),
+                              merge_entry(entry, continued_ids.contains(entry.id))));
     changes.active_ids.push_back(entry.id);
   }
   FIELDMESH_TRY(check_device_counts());
@@ -80,14 +100,21 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
 
   // An installed identity cannot gain standbys, so only a new pump gets them here.
   StandbyMap standbys = choose_standbys(sites_, revoked_ids_);
-  for (Site& site : std::span(sites_).subspan(previous_sites.size())) {
-    if (site.role == Role::kPump) site.standby_ids = standbys[site.id];
+  for (std::size_t index = 0; index < sites_.size(); ++index) {
+    Site& site = sites_[index];
+    if (site.role != Role::kPump) continue;
+    const bool is_new = index >= previous_sites.size() ||
+                        (previous_sites[index].is_spare && !site.is_spare &&
+                         std::ranges::count(previous_sites, site.id, &Site::pump_id) == 0);
+    if (is_new) site.standby_ids = standbys[site.id];
   }
 
-  changes.added_count = sites_.size() - previous_sites.size();
+  changes.added_count = sites_.size() - previous_sites.size() + continued_ids.size();
   for (const NodeId id : changes.active_ids) {
     const std::size_t index = site_indices_.at(id);
-    if (index >= previous_sites.size() || sites_[index] == previous_sites[index]) continue;
+    if (index >= previous_sites.size() || sites_[index] == previous_sites[index] ||
+        continued_ids.contains(id))
+      continue;
     ++changes.updated_count;
     if (sites_[index].pump_id != previous_sites[index].pump_id)
       changes.reassigned_ids.push_back(id);
@@ -95,6 +122,39 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
   update_former_sites(previous_sites);
   changes.retired_ids = update_retired_sites(roster);
   return changes;
+}
+
+std::vector<NodeId> SiteRegistry::continue_revoked_sites(const Roster& roster) {
+  std::set<const Site*> listed_sites;
+  std::map<std::wstring, std::size_t> new_row_counts;
+  for (const RosterEntry& entry : roster) {
+    const Site* const site = find_site(entry.id);
+    listed_sites.insert(site);
+    if (site == nullptr) ++new_row_counts[fold_name(entry.name)];
+  }
+  std::vector<NodeId> ids;
+  for (const RosterEntry& entry : roster) {
+    if (entry.role != Role::kController || entry.is_spare || find_site(entry.id) != nullptr ||
+        revoked_ids_.contains(entry.id))
+      continue;
+    const std::vector<NodeId> named_ids = find_ids_by_name(entry.name);
+    const bool is_name_unique = named_ids.size() == 1 && new_row_counts[fold_name(entry.name)] == 1;
+    for (const NodeId id : named_ids) {
+      Site& site = sites_[site_indices_.at(id)];
+      const bool is_near = site.position && entry.position && !is_distant(site, entry);
+      if (site.role != Role::kController || site.is_spare || !revoked_ids_.contains(site.id) ||
+          listed_sites.contains(&site) || !(is_name_unique || is_near))
+        continue;
+      site.replaced_ids.push_back(std::exchange(site.id, entry.id));
+      site.name = entry.name;
+      site.public_key = entry.public_key;
+      site.former_pump_ids.clear();
+      ids.push_back(entry.id);
+      break;
+    }
+  }
+  if (!ids.empty()) rebuild_indices();
+  return ids;
 }
 
 std::vector<NodeId> SiteRegistry::update_retired_sites(const Roster& roster) {
@@ -119,7 +179,7 @@ std::vector<NodeId> SiteRegistry::update_retired_sites(const Roster& roster) {
   return ids;
 }
 
-Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
+Result<> SiteRegistry::merge_entry(const RosterEntry& entry, bool is_successor) {
   const auto [index, is_new] = site_indices_.emplace(entry.id, sites_.size());
   if (is_new) {
     Site new_site{.id = entry.id, .role = entry.role, .public_key = entry.public_key};
@@ -152,14 +212,16 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
     site.is_spare = entry.is_spare && (was_spare || site.replaced_ids.empty());
 
   // Adding a nearer pump must not silently reassign a controller that is already installed.
-  const bool is_installed_now = is_new || (was_spare && !site.is_spare && has_new_position);
+  const bool is_new_device = is_new || is_successor;
+  const bool is_installed_now =
+      is_new_device || (was_spare && entry.position && (has_new_position || !site.is_spare));
   if (site.role == Role::kPump || (!is_installed_now && !entry.has_explicit_pump)) return {};
   const Site* const pump = find_site(entry.pump_id);  // Resolves the id of a replaced pump.
   const NodeId pump_id = pump != nullptr ? pump->id : entry.pump_id;
-  if (pump_id != site.pump_id && revoked_ids_.contains(pump_id)) {
+  if ((is_new_device || pump_id != site.pump_id) && revoked_ids_.contains(pump_id)) {
     return make_input_error("pump {} of id {} is revoked", pump_id, entry.id);
   }
-  if (!is_new) site.former_pump_ids.push_back(site.pump_id);
+  if (!is_new_device) site.former_pump_ids.push_back(site.pump_id);
   std::erase(site.former_pump_ids, pump_id);
   site.pump_id = pump_id;
   return {};

@@ -22,6 +22,8 @@ struct RosterChanges {
   std::vector<NodeId> skipped_ids;
   /// Revoked controllers whose rows this roster is the first to lack.
   std::vector<NodeId> retired_ids;
+  /// New controllers that continue the site of a revoked one.
+  std::vector<NodeId> continued_ids;
 };
 
 struct Replacement {
@@ -76,7 +78,11 @@ class SiteRegistry {
   [[nodiscard]] Result<> check_device_counts() const;
 
  private:
-  Result<> merge_entry(const RosterEntry& entry);
+  /// Gives each new controller the site of its name, if that site's controller is revoked and its
+  /// row is gone. Returns the ids of those new controllers.
+  std::vector<NodeId> continue_revoked_sites(const Roster& roster);
+  /// `is_successor` is true for such a controller.
+  Result<> merge_entry(const RosterEntry& entry, bool is_successor);
   Result<> check_replacements(const Roster& roster) const;
   Result<std::optional<PublicKey>> release_spare(const Replacement& replacement);
   Result<> install_replacement(const Replacement& replacement);

@@ -106,9 +106,13 @@ void warn_if_restored(const AuthorityState& state) {
 void warn_if_nearly_full(const OrderLedger& ledger) {
   if (5 * ledger.count_remaining_ids() > kMaxRevokedCount) return;
   std::cerr << fmt::format(
-      "WARNING: at least 80% of the room for revoked ids is used, and {} ids remain. After that, "
-      "only a new authority and new identities can exclude a stolen device.\n",
-      ledger.count_remaining_ids());
+      "WARNING: at least 80% of the room for revoked ids is used, and {} ids remain. {}\n",
+      ledger.count_remaining_ids(),
+      ledger.get_assignments().table.size() > kMaxPumpCount ||
+              ledger.get_duty().count_retired_bytes() != 0
+          ? "Moves and retired duty keys take some of that room: end the moves that you can, and "
+            "void those keys."
+          : "After that, only a new authority and new identities can exclude a stolen device.");
 }
 
 Result<> run_init(const AuthorityOptions& options, Output& output) {
@@ -255,6 +259,11 @@ Result<> run_recover(const RecoverOptions& options, Output& output) {
   const AuthorityState backup = state;
   if (!options.site_list_file.empty()) {
     FIELDMESH_TRY(adopt_site_records(options.site_list_file, state));
+    if (state.site_revision == 0) {
+      std::cerr << fmt::format(
+          "Note: {} is of version 1, which is not authenticated. Check its devices.\n",
+          options.site_list_file);
+    }
   }
   std::vector<NodeId> unsubmitted_ids;
   std::vector<NodeId> duty_ids;

@@ -4,6 +4,7 @@
 
 #include "authority/duty_key_file.h"
 #include "authority/order_list.h"
+#include "authority/site_records.h"
 #include "cli/authority_options.h"
 #include "cli/commands.h"
 #include "cli/order_report.h"
@@ -27,9 +28,10 @@ struct DelegateOptions : DutyOptions {
 
 /// The orders of one command, of which the first may take over the duty key's ids.
 struct Signing {
-  Authority authority;
+  OrderLedger ledger;
   std::vector<SignedOrder> orders;
   NodeIdSet taken_ids;
+  std::vector<NodeId> ended_move_ids;
 };
 
 /// Adds the duty orders of `--orders` to `state`.
@@ -72,35 +74,47 @@ std::string describe_voiding(const DutyOptions& options) {
       options.void_serial);
 }
 
-/// Asks to confirm `action` and the revocation of `ids`, and signs the latter.
-Result<Signing> take_over_ids(const DutyOptions& options, AuthorityState& state,
-                              const NodeIdSet& ids, const std::string& action) {
+/// Asks to confirm `action` and the revocations of `intent`, and signs it.
+Result<Signing> sign_duty_intent(const DutyOptions& options, AuthorityState& state,
+                                 const OrderIntent& intent, const std::string& action) {
   FIELDMESH_TRY(check_order_file(options.order_file));
-  const OrderIntent intent{.revoked_ids = ids};
-  OrderPreview preview;
-  if (!ids.empty()) {
-    const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
-    FIELDMESH_TRY_ASSIGN(preview, preview_order(registry, state.ledger, intent));
-    preview.text += '\n';
-  }
+  const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+  FIELDMESH_TRY_ASSIGN(OrderPreview preview, preview_order(registry, state, intent));
+  if (!preview.text.empty()) preview.text += '\n';
   FIELDMESH_TRY(confirm_order(state, preview.text + action + describe_voiding(options),
                               options.is_confirmed));
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
-  Signing signing{std::move(authority), {}, ids};
-  if (!ids.empty()) {
-    FIELDMESH_TRY_ASSIGN(signing.orders.emplace_back(), sign_intent(signing.authority, intent));
-  }
+  FIELDMESH_TRY_ASSIGN(std::vector<SignedOrder> orders, authority.sign_orders(preview.intent));
   record_listed_ids(state, preview.listed_ids);
-  return signing;
+  return Signing{authority.get_ledger(), std::move(orders), intent.revoked_ids,
+                 std::move(preview.ended_move_ids)};
 }
 
+/// Saves and prints `signing`, and adds its revocations to the site list.
 Result<> finish_signing(const DutyOptions& options, AuthorityStore& store, const Signing& signing,
                         Output& output) {
-  OrderLedger& ledger = store.get_state().ledger = signing.authority.get_ledger();
+  AuthorityState& state = store.get_state();
+  state.ledger = signing.ledger;
+  const std::filesystem::path list_path =
+      std::filesystem::path(options.authority.directory) / state.site_list_path;
+  const bool writes_list =
+      !signing.taken_ids.empty() && !state.is_restored && can_replace_site_list(list_path, state);
+  if (writes_list) prepare_site_list(state);
   FIELDMESH_TRY(store.save_state());
-  return emit_orders(
-      output, signing.orders, ledger, options.order_file,
-      {{"revoked_ids", signing.taken_ids}, {"duty_key_serial", ledger.get_duty().get_serial()}});
+  nlohmann::ordered_json json{{"revoked_ids", signing.taken_ids},
+                              {"duty_key_serial", state.ledger.get_duty().get_serial()}};
+  if (!signing.ended_move_ids.empty()) json["ended_move_ids"] = signing.ended_move_ids;
+  FIELDMESH_TRY(emit_orders(output, signing.orders, state.ledger, options.order_file, json));
+  if (signing.taken_ids.empty()) return {};
+  if (!writes_list) {
+    std::cerr << "Run `fieldmesh provision` for a sites.json with these revocations, and copy it "
+                 "to every pump.\n";
+    return {};
+  }
+  FIELDMESH_TRY(save_site_records(list_path, state));
+  std::cerr << fmt::format("Added the revocations to {}. Copy it to every pump.\n",
+                           list_path.lexically_normal().native());
+  return {};
 }
 
 Result<> run_delegate(const DelegateOptions& options, Output& output) {
@@ -122,25 +136,23 @@ Result<> run_delegate(const DelegateOptions& options, Output& output) {
   }
   if (last_id == kNoNode) return make_input_error("the authority has provisioned no controller");
   FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, adopt_duty_ids(options, state));
+  SystemEntropy entropy;
+  const auto secret = entropy.generate_array<DutySecret>();
+  const DelegationRequest request{
+      DutyKey(secret, state.root_key).make_delegation(options.id_limit, last_id), pump_ids,
+      options.void_serial};
   FIELDMESH_TRY_ASSIGN(
-      Signing signing,
-      take_over_ids(options, state, ids,
-                    fmt::format("The new duty key can revoke {} controller(s) with ids up to {}, "
-                                "and no pump. It replaces any earlier duty key.",
-                                options.id_limit, last_id)));
+      const Signing signing,
+      sign_duty_intent(
+          options, state, {.revoked_ids = ids, .delegation = request},
+          fmt::format("The new duty key can revoke {} controller(s) with ids up to {}, "
+                      "and no pump. It replaces any earlier duty key.",
+                      options.id_limit, last_id)));
   FIELDMESH_TRY_ASSIGN(const std::string passphrase,
                        options.duty_passphrase.read_passphrase(PassphraseUse::kCreate));
 
-  SystemEntropy entropy;
-  const auto secret = entropy.generate_array<DutySecret>();
-  DutyKeyFile file{.root_key = state.root_key};
+  DutyKeyFile file{.root_key = state.root_key, .record = signing.ledger.get_duty().get_newest()};
   FIELDMESH_TRY_ASSIGN(file.sealed_secret, seal_duty_secret(secret, passphrase, entropy));
-  const Delegation delegation =
-      DutyKey(secret, state.root_key).make_delegation(options.id_limit, last_id);
-  FIELDMESH_TRY_ASSIGN(
-      signing.orders.emplace_back(),
-      signing.authority.sign_delegation(delegation, pump_ids, options.void_serial));
-  file.record = signing.authority.get_ledger().get_duty().get_newest();
   FIELDMESH_TRY(save_duty_key_file(options.key_file, file, /*may_overwrite=*/false));
   FIELDMESH_TRY(finish_signing(options, store, signing, output));
   if (!output.is_json()) {
@@ -160,9 +172,15 @@ Result<> run_take_over(const DutyOptions& options, Output& output) {
     return make_input_error("{} has no order of a duty key{}", options.order_list_file,
                             node.unverified_duty_ids.empty() ? "" : " that is not void");
   }
+  // Nodes pass on only an order that changes their state.
+  const OrderLedger& ledger = store.get_state().ledger;
+  OrderIntent intent{.revoked_ids = ids};
+  if (std::ranges::includes(ledger.get_revoked_ids(), ids)) {
+    intent.rotation_count = ledger.get_rotation_count() + 1;
+  }
   FIELDMESH_TRY_ASSIGN(const Signing signing,
-                       take_over_ids(options, store.get_state(), ids,
-                                     "The duty key keeps what remains of its limit."));
+                       sign_duty_intent(options, store.get_state(), intent,
+                                        "The duty key keeps what remains of its limit."));
   return finish_signing(options, store, signing, output);
 }
 
@@ -174,10 +192,10 @@ Result<> run_cancel(const DutyOptions& options, Output& output) {
     return make_input_error(
         "this authority knows of no duty key; if another copy has issued one, pass --orders");
   }
-  FIELDMESH_TRY_ASSIGN(Signing signing,
-                       take_over_ids(options, state, ids, "The order cancels the duty key."));
-  FIELDMESH_TRY_ASSIGN(signing.orders.emplace_back(),
-                       signing.authority.sign_delegation({}, {}, options.void_serial));
+  const OrderIntent intent{.revoked_ids = ids,
+                           .delegation = {{.void_serial = options.void_serial}}};
+  FIELDMESH_TRY_ASSIGN(const Signing signing,
+                       sign_duty_intent(options, state, intent, "The order cancels the duty key."));
   return finish_signing(options, store, signing, output);
 }
 

@@ -114,6 +114,7 @@ Result<ActivationScope> resolve_scope(const ActivateOptions& options, const Auth
     ids.insert(id);
   }
   for (const std::string& block : options.blocks) {
+    FIELDMESH_TRY(check_state_current(state));
     FIELDMESH_TRY_ASSIGN(
         const auto sites,
         client::select_group_sites(block, state.sites).map_error([](const auto& error) {

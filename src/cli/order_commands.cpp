@@ -90,21 +90,22 @@ Result<> issue_order(const SelectionOptions& options, AuthorityStore& store,
                      const SiteRegistry& registry, const OrderIntent& intent, Output& output) {
   FIELDMESH_TRY(check_order_file(options.order_file));
   AuthorityState& state = store.get_state();
-  FIELDMESH_TRY_ASSIGN(const OrderPreview preview, preview_order(registry, state.ledger, intent));
+  FIELDMESH_TRY_ASSIGN(const OrderPreview preview, preview_order(registry, state, intent));
   nlohmann::ordered_json json{{"dry_run", options.is_dry_run},
                               {"revoked_ids", intent.revoked_ids},
                               {"listed_ids", preview.listed_ids}};
+  if (!preview.ended_move_ids.empty()) json["ended_move_ids"] = preview.ended_move_ids;
   if (intent.table) json["assignments"] = encode_assignments(*intent.table);
   if (intent.standbys) json["standbys"] = encode_standbys(*intent.standbys);
   if (options.is_dry_run) return report_dry_run(output, preview.text, json);
   FIELDMESH_TRY(confirm_order(state, preview.text, options.is_confirmed));
 
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
-  FIELDMESH_TRY_ASSIGN(const SignedOrder order, sign_intent(authority, intent));
+  FIELDMESH_TRY_ASSIGN(const auto orders, authority.sign_orders(preview.intent));
   state.ledger = authority.get_ledger();
   record_listed_ids(state, preview.listed_ids);
   FIELDMESH_TRY(store.save_state());
-  FIELDMESH_TRY(emit_orders(output, {&order, 1}, state.ledger, options.order_file, json));
+  FIELDMESH_TRY(emit_orders(output, orders, state.ledger, options.order_file, json));
   // An authority of version 1 may have certified a key twice. That must not delay a revocation.
   if (const Result<> checked = check_key_reuse(authority, state); !checked) {
     std::cerr << "WARNING: " << checked.error().message << ".\n";
@@ -113,6 +114,7 @@ Result<> issue_order(const SelectionOptions& options, AuthorityStore& store,
 }
 
 Result<> revoke_with_duty_key(const RevokeOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(const FileDescriptor lock, lock_duty_key_file(options.duty_key_file));
   FIELDMESH_TRY_ASSIGN(const DutyKeyFile file, load_duty_key_file(options.duty_key_file));
   const bool has_sites = !options.site_list_file.empty();
   std::vector<Site> sites;
@@ -173,7 +175,7 @@ Result<> show_standbys(const StandbyOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   const AuthorityState& state = store.get_state();
   const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
-  StandbyMap standbys = list_standbys(registry, state.ledger);
+  auto [standbys, exceptions] = report_standbys(state);
   const bool can_enable =
       standbys.size() > 1 &&
       std::ranges::any_of(standbys, [](const auto& entry) { return entry.second.empty(); });
@@ -183,12 +185,24 @@ Result<> show_standbys(const StandbyOptions& options, Output& output) {
     if (!standbys.contains(pump_id))
       return make_input_error("id {} is not an unrevoked pump", pump_id);
     standbys = {{pump_id, standbys.at(pump_id)}};
+    std::erase_if(exceptions, [&](const auto& entry) { return entry.pump_id != pump_id; });
   }
-  output.print_result(
-      {{"standbys", encode_standbys(standbys)}},
-      fmt::format(
-          "Standbys of {} pump(s):\n{}{}", standbys.size(), format_standbys(registry, standbys),
-          can_enable ? "\n`fieldmesh standby --nearest` gives each pump its nearest others." : ""));
+  nlohmann::ordered_json json{{"standbys", encode_standbys(standbys)}};
+  std::string text = fmt::format("Standbys of {} pump(s):\n{}", standbys.size(),
+                                 format_standbys(registry, standbys));
+  for (const auto& [pump_id, standby_ids, controller_ids] : exceptions) {
+    json["exceptions"].push_back(
+        {{"pump", pump_id}, {"standbys", standby_ids}, {"controllers", controller_ids}});
+    text += fmt::format("\nBecause of a move or a revoked pump, the controllers {} have these:\n{}",
+                        format_id_summary(controller_ids),
+                        format_standbys(registry, {{pump_id, standby_ids}}));
+  }
+  if (has_replaced_standby_entry(registry, state.ledger))
+    text +=
+        "\nThe standbys that were signed for a replaced pump pass to its successor with the next "
+        "order.";
+  if (can_enable) text += "\n`fieldmesh standby --nearest` gives each pump its nearest others.";
+  output.print_result(json, text);
   return {};
 }
 
@@ -213,6 +227,8 @@ Result<> run_standby(const StandbyOptions& options, Output& output) {
   } else if (options.is_none) {
     standbys = list_standbys(registry, state.ledger);
     for (auto& [pump_id, ids] : standbys) ids.clear();
+  } else {
+    standbys.merge(list_standbys(registry, state.ledger));
   }
   return issue_order(options, store, registry,
                      {.table = state.ledger.get_assignments().table, .standbys = standbys}, output);
@@ -222,28 +238,29 @@ Result<> run_rotate(const RotateOptions& options, Output& output) {
   FIELDMESH_TRY(check_order_file(options.order_file));
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   AuthorityState& state = store.get_state();
-  if (options.is_cumulative) {
-    const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
-    std::string preview = preview_cumulative_order(registry, state.ledger);
-    if (state.is_restored) {
-      preview += fmt::format(
-          "\nThe order replaces only the orders that the restored backup knows. To include later "
-          "ones, first {}.",
-          kRecoveryAdvice);
-    }
-    if (!preview.empty()) FIELDMESH_TRY(confirm_order(state, preview, options.is_confirmed));
+  const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+  const OrderIntent intent{
+      .rotation_count = options.rotation_count.value_or(state.ledger.get_rotation_count() + 1),
+      .is_cumulative = options.is_cumulative};
+  FIELDMESH_TRY_ASSIGN(OrderPreview preview, preview_order(registry, state, intent));
+  if (options.is_cumulative && state.is_restored) {
+    preview.text += fmt::format(
+        "\nThe order replaces only the orders that the restored backup knows. To include later "
+        "ones, first {}.",
+        kRecoveryAdvice);
   }
+  // A plain rotation only repeats what the operator has confirmed before, unless it ends moves.
+  const bool needs_confirmation = options.is_cumulative || !preview.ended_move_ids.empty();
+  if (!preview.text.empty())
+    FIELDMESH_TRY(confirm_order(state, preview.text, options.is_confirmed || !needs_confirmation));
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
-  std::vector<SignedOrder> orders;
-  if (options.is_cumulative) {
-    FIELDMESH_TRY_ASSIGN(orders, authority.sign_cumulative_orders(options.rotation_count));
-  } else {
-    FIELDMESH_TRY_ASSIGN(orders.emplace_back(), authority.sign_rotation(options.rotation_count));
-  }
+  FIELDMESH_TRY_ASSIGN(const auto orders, authority.sign_orders(preview.intent));
   state.ledger = authority.get_ledger();
-  if (options.is_cumulative) record_listed_ids(state, state.ledger.get_revoked_ids());
+  record_listed_ids(state, preview.listed_ids);
   FIELDMESH_TRY(store.save_state());
-  return emit_orders(output, orders, state.ledger, options.order_file, {});
+  nlohmann::ordered_json json;
+  if (!preview.ended_move_ids.empty()) json["ended_move_ids"] = preview.ended_move_ids;
+  return emit_orders(output, orders, state.ledger, options.order_file, json);
 }
 
 void add_selection_options(CLI::App& command, SelectionOptions& options) {
@@ -319,7 +336,8 @@ void add_rotate_command(CLI::App& parent) {
   command.add_flag(
       "--cumulative", options.is_cumulative,
       "Also list every revocation and move, so that the order replaces all earlier ones");
-  command.add_flag("-y,--yes", options.is_confirmed, "Do not ask to confirm a cumulative order");
+  command.add_flag("-y,--yes", options.is_confirmed,
+                   "Do not ask to confirm an order that is cumulative or ends moves");
   add_order_file_option(command, options.order_file);
   options.authority.add_options(command);
 }

@@ -2,6 +2,8 @@
 
 #include <iostream>
 
+#include "authority/assignment_rules.h"
+#include "authority/standby_rules.h"
 #include "cli/terminal.h"
 #include "host/credential.h"
 #include "host/file.h"
@@ -43,7 +45,8 @@ void list_assignments(const SiteRegistry& registry, const AssignmentMap& previou
 }
 
 std::string format_preview(const SiteRegistry& registry, const OrderLedger& ledger,
-                           const OrderIntent& intent, const NodeIdSet& listed_ids) {
+                           const OrderIntent& intent, const OrderPlan& plan) {
+  const NodeIdSet listed_ids = plan.list_ids();
   const AssignmentMap& table = ledger.get_assignments().table;
   const NodeIdSet& ids = intent.revoked_ids;
   std::vector<std::string> lines;
@@ -64,11 +67,30 @@ std::string format_preview(const SiteRegistry& registry, const OrderLedger& ledg
         "If an earlier order was a mistake and was never submitted, first run `fieldmesh authority "
         "withdraw ID`.");
   }
-  if (intent.table) list_assignments(registry, table, *intent.table, lines);
-  if (intent.standbys)
-    lines.push_back("The order sets these standbys:\n" +
-                    format_standbys(registry, *intent.standbys));
+  const AssignmentRecord& next = plan.ledger.get_assignments();
+  if (plan.has_table()) list_assignments(registry, table, next.table, lines);
+  if (intent.standbys || next.standbys != ledger.get_assignments().standbys)
+    lines.push_back("The order sets these standbys:\n" + format_standbys(registry, next.standbys));
+  if (!plan.ended_move_ids.empty()) {
+    lines.push_back(fmt::format(
+        "WARNING: nodes have no room for this order beside every move, so it ends the moves of {} "
+        "controller(s). To choose them yourself, first run `fieldmesh move --back`.",
+        plan.ended_move_ids.size()));
+  }
   return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+void complete_intent(const SiteRegistry& registry, const AuthorityState& state,
+                     OrderIntent& intent) {
+  intent.is_table_outdated = state.is_restored;
+  if (state.is_restored) return;
+  const AssignmentRecord& record = state.ledger.get_assignments();
+  intent.endable_ids =
+      list_endable_moves(registry, state.ledger, intent.table.value_or(record.table));
+  // A node looks up the standbys by the id of its pump, so a table that has any lists every pump.
+  if (!intent.standbys && !record.standbys.empty() &&
+      (intent.table || has_replaced_standby_entry(registry, state.ledger)))
+    intent.standbys = list_standbys(registry, state.ledger);
 }
 
 }  // namespace
@@ -85,6 +107,13 @@ std::string name_device(const SiteRegistry& registry, NodeId id) {
   return site->name.empty() ? text : fmt::format("{} at site {:?}", text, site->name);
 }
 
+std::string format_id_summary(std::span<const NodeId> ids) {
+  const std::size_t shown_count = std::min<std::size_t>(ids.size(), 20);
+  std::string text = fmt::to_string(fmt::join(ids.first(shown_count), ", "));
+  if (ids.size() > shown_count) text += fmt::format(" and {} more", ids.size() - shown_count);
+  return text;
+}
+
 std::string format_standbys(const SiteRegistry& registry, const StandbyMap& standbys) {
   std::vector<std::string> lines;
   for (const auto& [pump_id, ids] : standbys) {
@@ -97,27 +126,15 @@ std::string format_standbys(const SiteRegistry& registry, const StandbyMap& stan
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 
-Result<OrderPreview> preview_order(const SiteRegistry& registry, const OrderLedger& ledger,
+Result<OrderPreview> preview_order(const SiteRegistry& registry, const AuthorityState& state,
                                    const OrderIntent& intent) {
-  OrderLedger copy = ledger;
-  FIELDMESH_TRY_ASSIGN(
-      const NodeIdSet listed_ids,
-      intent.table ? copy.record_assignments(*intent.table, intent.revoked_ids, {}, intent.standbys)
-                   : copy.record_revocation(intent.revoked_ids));
-  return OrderPreview{format_preview(registry, ledger, intent, listed_ids), listed_ids};
-}
-
-std::string preview_cumulative_order(const SiteRegistry& registry, const OrderLedger& ledger) {
-  OrderIntent intent;
-  if (ledger.get_assignments().version != 0) intent.table = ledger.get_assignments().table;
-  return format_preview(registry, ledger, intent, ledger.get_revoked_ids());
-}
-
-Result<SignedOrder> sign_intent(Authority& authority, const OrderIntent& intent) {
-  if (intent.standbys) return authority.sign_standbys(*intent.standbys);
-  const std::vector<NodeId> ids(intent.revoked_ids.begin(), intent.revoked_ids.end());
-  return intent.table ? authority.sign_assignments(*intent.table, ids, intent.redundant_ids)
-                      : authority.sign_revocation(ids);
+  OrderPreview preview{.intent = intent};
+  complete_intent(registry, state, preview.intent);
+  FIELDMESH_TRY_ASSIGN(const OrderPlan plan, plan_orders(state.ledger, preview.intent));
+  preview.text = format_preview(registry, state.ledger, intent, plan);
+  preview.listed_ids = plan.list_ids();
+  preview.ended_move_ids = plan.ended_move_ids;
+  return preview;
 }
 
 Result<> report_dry_run(Output& output, const std::string& preview,

@@ -6,21 +6,15 @@
 
 namespace fieldmesh {
 
-/// What the operator asks an order to do.
-struct OrderIntent {
-  NodeIdSet revoked_ids;
-  std::optional<AssignmentMap> table;
-  /// See list_redundant_ids().
-  NodeIdSet redundant_ids;
-  /// Requires `table`. If empty, the order keeps the standbys of the last one.
-  std::optional<StandbyMap> standbys;
-};
-
 struct OrderPreview {
   /// Names every id and every assignment that the order will hold.
   std::string text;
   /// Includes the ids that compaction repeats.
   NodeIdSet listed_ids;
+  /// The moves that end to make room.
+  std::vector<NodeId> ended_move_ids;
+  /// To be passed to Authority::sign_orders().
+  OrderIntent intent;
 };
 
 inline constexpr std::string_view kIrrevocableNotice = "A submitted order cannot be withdrawn.";
@@ -29,16 +23,16 @@ void add_order_file_option(CLI::App& command, std::string& order_file);
 
 /// Returns the role, the id and the site.
 std::string name_device(const SiteRegistry& registry, NodeId id);
+/// Lists the first 20 of `ids`, and counts the others.
+std::string format_id_summary(std::span<const NodeId> ids);
 /// Returns one line for each pump.
 std::string format_standbys(const SiteRegistry& registry, const StandbyMap& standbys);
 
-/// Fails if the order would exceed a limit.
+/// Completes `intent` with what follows from `state` and `registry`, which has the sites after the
+/// order. Fails if the order would exceed a limit.
 [[nodiscard]] Result<OrderPreview> preview_order(const SiteRegistry& registry,
-                                                 const OrderLedger& ledger,
+                                                 const AuthorityState& state,
                                                  const OrderIntent& intent);
-/// Returns an empty text if the order only rotates the key.
-std::string preview_cumulative_order(const SiteRegistry& registry, const OrderLedger& ledger);
-[[nodiscard]] Result<SignedOrder> sign_intent(Authority& authority, const OrderIntent& intent);
 
 [[nodiscard]] Result<> report_dry_run(Output& output, const std::string& preview,
                                       const nlohmann::ordered_json& json);

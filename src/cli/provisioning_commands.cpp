@@ -1,7 +1,6 @@
 // fieldmesh provision and replace.
 
 #include <iostream>
-#include <utility>
 
 #include "authority/assignment_rules.h"
 #include "authority/device_selector.h"
@@ -77,8 +76,7 @@ Result<std::size_t> commit_and_export(AuthorityStore& store, const Authority& au
   AuthorityState& state = store.get_state();
   record_issued_identities(state, registry.get_sites());
   replace_sites(state, registry.get_sites());
-  // The previous list may still name these ids as revoked.
-  if (!std::exchange(state.withdrawn_ids, {}).empty()) ++state.site_revision;
+  prepare_site_list(state);
   state.ledger = authority.get_ledger();
   recover_retired_keys(directory, state);
   FIELDMESH_TRY(check_key_reuse(authority, state));
@@ -89,13 +87,6 @@ Result<std::size_t> commit_and_export(AuthorityStore& store, const Authority& au
   FIELDMESH_TRY(store.save_state());
   FIELDMESH_TRY(export_identities(directory, identities, state, ProgressBar("Writing")));
   return identities.size();
-}
-
-std::string format_id_summary(std::span<const NodeId> ids) {
-  const std::size_t shown_count = std::min<std::size_t>(ids.size(), 20);
-  std::string text = fmt::to_string(fmt::join(ids.first(shown_count), ", "));
-  if (ids.size() > shown_count) text += fmt::format(" and {} more", ids.size() - shown_count);
-  return text;
 }
 
 std::string format_changes(const RosterChanges& changes, const AssignmentMap& table) {
@@ -109,6 +100,10 @@ std::string format_changes(const RosterChanges& changes, const AssignmentMap& ta
   if (!changes.retired_ids.empty()) {
     text += fmt::format("Retired because revoked and no longer listed: {}\n",
                         format_id_summary(changes.retired_ids));
+  }
+  if (!changes.continued_ids.empty()) {
+    text += fmt::format("Added at the site of a revoked controller, whose history continues: {}\n",
+                        format_id_summary(changes.continued_ids));
   }
   std::vector<NodeId> moved_ids;
   std::vector<NodeId> unmoved_ids;
@@ -220,7 +215,7 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
   const Role role = registry.find_site(replacement.new_id)->role;
   const OrderIntent intent{{replacement.old_id},
                            plan_succession(state.ledger, replacement, role, is_repeated)};
-  FIELDMESH_TRY_ASSIGN(OrderPreview preview, preview_order(registry, state.ledger, intent));
+  FIELDMESH_TRY_ASSIGN(OrderPreview preview, preview_order(registry, state, intent));
   preview.text += fmt::format("\n{}Id {} replaces id {}. Install its identity file from {}.",
                               format_relocations(registry, options.relocation_time),
                               replacement.new_id, replacement.old_id, options.output_directory);
@@ -228,19 +223,21 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
     preview.text += "\nIf the earlier revocation was submitted, this order changes nothing.";
   }
 
-  const nlohmann::ordered_json json{
+  nlohmann::ordered_json json{
       {"dry_run", options.is_dry_run},    {"old_id", replacement.old_id},
       {"new_id", replacement.new_id},     {"changed_ids", changed_ids},
       {"listed_ids", preview.listed_ids}, {"output_directory", options.output_directory}};
+  if (!preview.ended_move_ids.empty()) json["ended_move_ids"] = preview.ended_move_ids;
   if (options.is_dry_run) return report_dry_run(output, preview.text, json);
   FIELDMESH_TRY(confirm_order(state, preview.text, options.is_confirmed));
 
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
-  FIELDMESH_TRY_ASSIGN(const auto order, sign_intent(authority, intent));
+  authority.set_pump_sites(registry.get_sites());
+  FIELDMESH_TRY_ASSIGN(const auto orders, authority.sign_orders(preview.intent));
   record_listed_ids(state, preview.listed_ids, replacement.old_id);
   FIELDMESH_TRY(
       commit_and_export(store, authority, registry, changed_ids, options.output_directory));
-  return emit_orders(output, {&order, 1}, state.ledger, {}, json);
+  return emit_orders(output, orders, state.ledger, {}, json);
 }
 
 void add_export_options(CLI::App& command, ExportOptions& options) {

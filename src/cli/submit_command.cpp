@@ -1,7 +1,9 @@
 #include <deque>
+#include <iostream>
 
 #include "cli/commands.h"
 #include "cli/node_connection.h"
+#include "core/epoch/order.h"
 #include "host/credential.h"
 
 namespace fieldmesh {
@@ -29,14 +31,16 @@ std::string describe_result(NodeId node, const client::SubmitResult& result) {
       fmt::format("epoch {} (revoked ids: {}, rotations: {})", to_underlying(result.epoch),
                   result.revoked_count, result.rotation_count);
   const std::string replicas =
-      fmt::format("It is also stored by node {}.", fmt::join(result.stored_by, " and node "));
+      fmt::format("It is also {} by node {}.", result.is_applied ? "stored" : "covered",
+                  fmt::join(result.stored_by, " and node "));
   if (result.is_applied) {
     return fmt::format("Node {} applied the order and is now at {}.\n{}{}", node, state,
                        describe_revocations(result.newly_revoked), replicas);
   }
   return fmt::format(
       "The order changed nothing: node {} already covers it at {}.\n{}\n"
-      "Any ids in it are already revoked, and a later order may have replaced its moves.\n"
+      "Any ids in it are already revoked, and a later order may have replaced its moves and "
+      "standbys.\n"
       "A copy of the authority may have taken a site's name for a replaced device, so check the "
       "ids.\n"
       "To force a new key, as after restoring the authority from a backup,\n"
@@ -103,6 +107,15 @@ Result<> run_submit(const SubmitOptions& options, Output& output) {
     return tl::unexpected(result.error());
   }
   output.print_result(*result, describe_result(greeting.node, *result));
+  const auto is_duty_order = [](const ByteVector& order) {
+    const auto header = parse_order_header(order);
+    return header && header->kind == OrderKind::kDuty;
+  };
+  if (result->is_applied && result->newly_revoked.empty() &&
+      std::ranges::any_of(orders, is_duty_order)) {
+    std::cerr << "WARNING: the order revokes nobody, because its ids were already revoked. If "
+                 "another device has taken the site since, sign again with a current sites.json.\n";
+  }
   return {};
 }
 

@@ -70,8 +70,10 @@ Instant Mesh::run_timers() {
 
 RevocationLog::Result Mesh::submit_order(ByteView order) {
   replica_tracker_.clear_replicas();
+  const auto head = parse_order(order);
+  has_submitted_final_key_ = head && head->final_key;
   // The token is the wave's only authority, so the wave need not wait for the signature check.
-  if (const auto head = parse_order(order); head && head->token) {
+  if (head && head->token) {
     dissemination_.wave.start_wave(*head->token, WakeWave::Role::kSource);
     if (dissemination_.wave.has_pending_strobe()) start_transmission();
   }

@@ -49,7 +49,9 @@ class Mesh final : public Network, private EpochListener {
     forwarder_.report_timeout(peer, timeout_count);
   }
   Replicas poll_replicas() {
-    return replica_tracker_.poll_replicas({}, /*accepts_unconfirmed=*/true);
+    return replica_tracker_.poll_replicas(
+        {}, /*accepts_unconfirmed=*/true,
+        has_submitted_final_key_ && revocations_.get_final_key_index().has_final_key());
   }
   Replicas poll_witnesses(std::span<const NodeId> ignored_ids) override {
     return replica_tracker_.poll_replicas(ignored_ids, /*accepts_unconfirmed=*/false);
@@ -111,6 +113,8 @@ class Mesh final : public Network, private EpochListener {
   ReceiptRelay receipt_relay_;
   RouteChecker route_checker_;
   ReplicaTracker replica_tracker_{environment_, links_.neighbors, revocations_, monitor_};
+  /// The last submitted order names a final key.
+  bool has_submitted_final_key_ = false;
   std::optional<Updater> updater_;
   /// Acknowledged frames under a key that has not arrived yet. The oldest is dropped.
   StaticVector<FrameBuffer, kMaxBurstFrameCount> deferred_frames_;

@@ -42,8 +42,9 @@ void check_delegation(const RevocationLog& revocations, const RootPublicKey& roo
   if (head->duty_serial <= state.get_serial()) {
     const Delegation delegation = parse_delegation(head->duty_words);
     const bool is_cancelled = delegation.id_limit == 0 && !state.is_open();
+    const DutyState stored_key = revocations.get_duty_log().read_key(head->duty_serial);
     if (!is_cancelled &&
-        (head->duty_serial != state.get_serial() || delegation != state.get_delegation())) {
+        (stored_key.get_serial() == 0 || delegation != stored_key.get_delegation())) {
       throw RequestFailure(
           "order_conflict",
           fmt::format("the order has duty key serial {}, but this node already has serial {}. {}",

@@ -64,8 +64,8 @@ RevocationLog::Result submit_checked_order(NodeHost& host, ByteView order) {
   const bool may_end_unknown_move =
       ancestry.is_too_short_for(current->get_table_id(), head->table_id.version) &&
       !std::ranges::includes(table, current_table);
-  const bool is_different =
-      table != current_table || read_standbys(submitted) != read_standbys(*current);
+  const bool has_other_standbys = read_standbys(submitted) != read_standbys(*current);
+  const bool is_different = table != current_table || has_other_standbys;
   const bool is_conflict =
       is_different && (head->table_id.version == current_version || may_end_unknown_move ||
                        ancestry.has_diverged_from(current->get_table_id(), head->table_id.version));
@@ -80,19 +80,25 @@ RevocationLog::Result submit_checked_order(NodeHost& host, ByteView order) {
                     current_version, may_end_unknown_move ? "may not have known" : "did not know",
                     advice));
   }
+  // A move only repeats the standbys, which a signer that knew it may since have changed.
+  const bool are_standbys_overridden =
+      has_other_standbys &&
+      (has_standby_change_mark(submitted) ||
+       read_ancestry(*current).has_diverged_from(head->table_id, current_version));
   const RevocationLog::Result outcome = node.submit_order(order);
   // A later order of the same authority repeats the moves that are still in force.
   const bool is_repeated =
       outcome == OrderOutcome::kRedundant && is_in_force(*head, submitted, table, current_table);
+  const bool are_moves_overridden = table != current_table && !is_repeated;
   const bool is_ignored =
-      head->table_id.version < current_version && table != current_table && !is_repeated;
+      head->table_id.version < current_version && (are_moves_overridden || are_standbys_overridden);
   if (!outcome || !(is_conflict || is_ignored)) return outcome;
   throw RequestFailure(
       "moves_superseded",
-      fmt::format("the order's revocations are in force, but its moves, of version {}, {} those "
+      fmt::format("the order's revocations are in force, but its {}, of version {}, {} those "
                   "of version {}. {}",
-                  head->table_id.version, is_conflict ? "conflict with" : "are overridden by",
-                  current_version, advice));
+                  are_moves_overridden ? "moves" : "standbys", head->table_id.version,
+                  is_conflict ? "conflict with" : "are overridden by", current_version, advice));
 }
 
 }  // namespace fieldmesh::daemon

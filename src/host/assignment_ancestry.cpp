@@ -9,6 +9,18 @@ constexpr std::size_t kMaxAncestorCount = 16;
 constexpr std::uint32_t kAncestorHashMask = 0xFFFFFF;
 /// In place of a pump id. The groups of the history, which come first, have 0 there.
 constexpr std::uint32_t kAncestryGroupId = 1;
+constexpr std::uint32_t kStandbyChangeGroupId = 3;
+
+std::optional<AssignmentGroup> find_group_after_moves(const StoredOrder& order,
+                                                      std::uint32_t group_id) {
+  bool is_after_moves = false;
+  for (auto group = order.read_any_group(order.get_id_count()); group;
+       group = order.read_any_group(group->end_index)) {
+    is_after_moves |= group->pump_id == kNoNode;
+    if (is_after_moves && to_underlying(group->pump_id) == group_id) return group;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -41,15 +53,18 @@ void TableAncestry::append_words(std::vector<std::uint32_t>& words) const {
 
 TableAncestry read_ancestry(const StoredOrder& order) {
   TableAncestry ancestry;
-  bool is_after_table = false;
-  for (auto group = order.read_any_group(order.get_id_count()); group;
-       group = order.read_any_group(group->end_index)) {
-    is_after_table |= group->pump_id == kNoNode;
-    if (!is_after_table || to_underlying(group->pump_id) != kAncestryGroupId) continue;
-    for (std::size_t index = group->begin_index; index < group->end_index; ++index)
-      ancestry.hashes.push_back(to_underlying(decode_id(order.read_id(index))));
-  }
+  const auto group = find_group_after_moves(order, kAncestryGroupId).value_or(AssignmentGroup{});
+  for (std::size_t index = group.begin_index; index < group.end_index; ++index)
+    ancestry.hashes.push_back(to_underlying(decode_id(order.read_id(index))));
   return ancestry;
+}
+
+void append_standby_change_mark(std::vector<std::uint32_t>& words) {
+  words.insert(words.end(), {kStandbyChangeGroupId, 0});
+}
+
+bool has_standby_change_mark(const StoredOrder& order) {
+  return find_group_after_moves(order, kStandbyChangeGroupId).has_value();
 }
 
 }  // namespace fieldmesh

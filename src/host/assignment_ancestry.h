@@ -24,4 +24,8 @@ struct TableAncestry {
 
 TableAncestry read_ancestry(const StoredOrder& order);
 
+/// Appends the last group of an order whose table differs from the one before only in its standbys.
+void append_standby_change_mark(std::vector<std::uint32_t>& words);
+bool has_standby_change_mark(const StoredOrder& order);
+
 }  // namespace fieldmesh

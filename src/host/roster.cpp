@@ -298,8 +298,8 @@ class RosterParser {
   Result<> assign_pump(const TableRow& row, RosterEntry& entry) {
     entry.has_explicit_pump = !row.cells[kPump].empty();
     if (entry.role == Role::kPump) return {};
-    FIELDMESH_TRY_ASSIGN(entry.pump_id,
-                         entry.has_explicit_pump ? find_named_pump(row) : find_nearest_pump(entry));
+    FIELDMESH_TRY_ASSIGN(entry.pump_id, entry.has_explicit_pump ? find_named_pump(row)
+                                                                : find_nearest_pump(entry, pumps_));
     return {};
   }
 
@@ -315,21 +315,6 @@ class RosterParser {
     return make_cell_error(row, kPump, fmt::format("matches pumps {}", fmt::join(matches, ", ")));
   }
 
-  Result<NodeId> find_nearest_pump(const Site& site) const {
-    // A spare gets the pump of the site at which it is installed.
-    if (pumps_.size() == 1 || (site.is_spare && !site.position)) return pumps_.front()->id;
-    const auto has_position = [](const Site* pump) { return pump->position.has_value(); };
-    if (!site.position || !std::ranges::all_of(pumps_, has_position)) {
-      return make_input_error("id {} has no pump; name one, or give positions for it and all pumps",
-                              site.id);
-    }
-    const auto compute_distance = [&](const Site* pump) {
-      return std::hypot(pump->position->x_m - site.position->x_m,
-                        pump->position->y_m - site.position->y_m);
-    };
-    return std::ranges::min(pumps_, {}, compute_distance)->id;
-  }
-
   const Table& table_;
   bool require_positions_;
   std::optional<char> decimal_separator_;
@@ -341,6 +326,21 @@ class RosterParser {
 };
 
 }  // namespace
+
+Result<NodeId> find_nearest_pump(const Site& site, std::span<const Site* const> pumps) {
+  // A spare gets the pump of the site at which it is installed.
+  if (pumps.size() == 1 || (site.is_spare && !site.position)) return pumps.front()->id;
+  const auto has_position = [](const Site* pump) { return pump->position.has_value(); };
+  if (!site.position || !std::ranges::all_of(pumps, has_position)) {
+    return make_input_error("id {} has no pump; name one, or give positions for it and all pumps",
+                            site.id);
+  }
+  const auto compute_distance = [&](const Site* pump) {
+    return std::hypot(pump->position->x_m - site.position->x_m,
+                      pump->position->y_m - site.position->y_m);
+  };
+  return std::ranges::min(pumps, {}, compute_distance)->id;
+}
 
 std::vector<std::string_view> get_id_headers() {
   return {"id", "device id", "node id", "controller id"};

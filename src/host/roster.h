@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 
 #include "host/result.h"
 #include "host/site.h"
@@ -37,6 +38,10 @@ struct RosterOptions {
 /// The accepted headers of the id column and of the site name column.
 std::vector<std::string_view> get_id_headers();
 std::vector<std::string_view> get_site_headers();
+
+/// `pumps` is not empty.
+[[nodiscard]] Result<NodeId> find_nearest_pump(const Site& site,
+                                               std::span<const Site* const> pumps);
 
 /// An error names the row and the value of each of the first few invalid cells.
 [[nodiscard]] Result<Roster> parse_roster(std::string_view bytes,

@@ -198,15 +198,19 @@ TEST_F(TableCapacityTest, ReplacementAtTheOrderCountLimitAbsorbsNoLargeOrder) {
   EXPECT_EQ(ledger.record_assignments({{NodeId{1}, NodeId{2}}}, {NodeId{1}}).value().size(), 1U);
 }
 
+std::string name_pattern(const testing::TestParamInfo<IdPattern>& test) {
+  return fmt::format("From{}To{}IdsUpTo{}", test.param.min_id_count, test.param.max_id_count,
+                     test.param.max_id);
+}
+
 INSTANTIATE_TEST_SUITE_P(Patterns, OrderCapacityTest,
-                         testing::Values(IdPattern{16, 30}, IdPattern{1, 100}, IdPattern{208, 208},
-                                         IdPattern{2731, 2731}, IdPattern{4097, 4097},
-                                         IdPattern{100, 400, kMaxNodeId},
-                                         IdPattern{4097, 4097, kMaxNodeId}),
-                         [](const testing::TestParamInfo<IdPattern>& test) {
-                           return fmt::format("From{}To{}IdsUpTo{}", test.param.min_id_count,
-                                              test.param.max_id_count, test.param.max_id);
-                         });
+                         testing::Values(IdPattern{208, 208}, IdPattern{2731, 2731},
+                                         IdPattern{4097, 4097}, IdPattern{4097, 4097, kMaxNodeId}),
+                         name_pattern);
+INSTANTIATE_TEST_SUITE_P(HeavyPatterns, OrderCapacityTest,
+                         testing::Values(IdPattern{16, 30}, IdPattern{1, 100},
+                                         IdPattern{100, 400, kMaxNodeId}),
+                         name_pattern);
 
 }  // namespace
 }  // namespace fieldmesh

@@ -25,6 +25,7 @@ Dissemination::Dissemination(Environment& environment, Links& links, KeyManager&
       key_disseminator(environment, links, key_manager, monitor, wave, flood),
       server(environment, links, key_manager, receiver_, reconciler, fetcher) {
   restore_tokens();
+  is_final_key_relayed_ = key_manager_.get_revocations().get_final_key_index().has_final_key();
 }
 
 void Dissemination::restore_tokens() {
@@ -184,6 +185,15 @@ void Dissemination::relay_new_chunks(const OrderId& order_id, ByteView head_byte
   flood.relay_order(order_id);
 }
 
+void Dissemination::relay_final_key_order() {
+  const RevocationLog& revocations = key_manager_.get_revocations();
+  const FinalKeyIndex& index = revocations.get_final_key_index();
+  if (is_final_key_relayed_ || !index.has_final_key()) return;
+  is_final_key_relayed_ = true;
+  if (const auto head = revocations.read_chunk(index.get_order_index(), 0))
+    relay_new_chunks(revocations.get_order_id(index.get_order_index()), *head);
+}
+
 void Dissemination::handle_key_offer(const Frame& frame) {
   const auto offer = parse_key_offer(frame);
   if (!offer) return environment_.count_drop(DropReason::kMalformed);
@@ -208,6 +218,7 @@ void Dissemination::handle_key_id(const FrameHeader& header) {
 }
 
 void Dissemination::handle_state_change() {
+  is_final_key_relayed_ = key_manager_.get_revocations().get_final_key_index().has_final_key();
   select_duty_chain();
   key_disseminator.handle_state_change();
 }
@@ -221,6 +232,7 @@ void Dissemination::handle_key_adoption() {
 Instant Dissemination::run_timers(Instant now) {
   refill_budgets();
   if (now >= get_verification_time()) merge_held_chunk();
+  relay_final_key_order();
   ReplacementLimiter& limiter = key_manager_.get_replacement_limiter();
   if (now >= limiter.get_deadline()) {
     const Neighbor* sender = links_.neighbors.find_session(limiter.take_due_sender(now));

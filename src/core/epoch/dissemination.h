@@ -50,6 +50,8 @@ class Dissemination {
     OrderChunkMessage get_message() const { return {sender_epoch, position, bytes}; }
   };
 
+  /// Relays an order that has added only the name of the final key.
+  void relay_final_key_order();
   void restore_tokens();
   /// Gives tokens_ the chain of the duty key in force, and returns its serial.
   std::uint16_t select_duty_chain();
@@ -73,6 +75,7 @@ class Dissemination {
   TokenWindow tokens_;
   OrderReceiver receiver_;
   std::optional<HeldChunk> held_chunk_;
+  bool is_final_key_relayed_ = false;
 
  public:
   // The sources of frames, in order of priority.

@@ -46,8 +46,9 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   const bool needs_better_key =
       is_ready &&
       key_manager_.outranks_key(links_.keys.get_adopted_key().commitment, status->key->commitment);
-  if (needs_better_key &&
-      has_better_rank(status->key->commitment, links_.keys.get_adopted_key().commitment))
+  if ((same_state_.contains(index) && !status->has_final_key_order && has_final_key_order()) ||
+      (needs_better_key &&
+       has_better_rank(status->key->commitment, links_.keys.get_adopted_key().commitment)))
     contesting_.insert(index);
   // Both ends wait for the same offers, and the first to get a key queries the other.
   const bool awaits_key = same_state_.contains(index) && !status->key && !links_.keys.has_key();
@@ -122,7 +123,7 @@ Burst Reconciler::seal_statuses(Neighbor& neighbor, bool is_query) {
   Burst frames;
   if (behind_.contains(neighbor.index)) {
     append_newest_order(neighbor, frames);
-  } else if (contesting_.contains(neighbor.index) && key_manager_.has_final_key()) {
+  } else if (contesting_.contains(neighbor.index) && has_final_key_order()) {
     append_order(neighbor, key_manager_.get_revocations().get_final_key_index().get_order_index(),
                  frames);
   }
@@ -162,6 +163,7 @@ FrameBuffer Reconciler::seal_status(Neighbor& neighbor, bool is_query, std::int8
                        .epoch = state.epoch,
                        .digest = state.digest,
                        .is_unconfirmed = is_state_unconfirmed(),
+                       .has_final_key_order = has_final_key_order(),
                        .restart_radius = links_.restart_watch.get_radius(environment_.get_time())};
   if (links_.keys.has_key() && key_manager_.may_share_key(neighbor.id)) {
     const EpochKey& key = links_.keys.get_adopted_key();

@@ -31,7 +31,7 @@ class Reconciler final : public StatusExchange {
     return seal_status(neighbor, is_query, received_snr_db_[neighbor.index]);
   }
   /// The newest order precedes the status if the neighbour has reported a lower epoch. So does the
-  /// order that names the final key if the neighbour has shown a key of better rank.
+  /// order that names the final key if the neighbour lacks it, or has shown a key of better rank.
   Burst seal_statuses(Neighbor& neighbor, bool is_query) override;
   void append_introduction(Neighbor& neighbor, Epoch neighbor_epoch, Burst& frames) override;
   Epoch get_epoch() const override { return key_manager_.get_state().epoch; }
@@ -39,6 +39,9 @@ class Reconciler final : public StatusExchange {
   bool is_fetching_orders() const override { return fetcher_.is_active(); }
 
  private:
+  bool has_final_key_order() const {
+    return key_manager_.get_revocations().get_final_key_index().has_final_key();
+  }
   bool receive_key(Neighbor& sender, const StatusMessage& status);
   FrameBuffer seal_status(Neighbor& neighbor, bool is_query, std::int8_t snr_db);
   void append_newest_order(Neighbor& neighbor, Burst& frames);
@@ -57,7 +60,7 @@ class Reconciler final : public StatusExchange {
   NeighborSet same_state_;  // Reported the node's current state.
   NeighborSet ahead_;       // Reported a higher epoch.
   NeighborSet behind_;      // Reported a lower one.
-  NeighborSet contesting_;  // Reported a key that only the order naming the final key displaces.
+  NeighborSet contesting_;  // Needs the order that names the final key.
   PerNeighbor<std::int8_t> received_snr_db_{};
 };
 

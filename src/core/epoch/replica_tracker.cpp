@@ -14,11 +14,12 @@ ReplicaTracker::ReplicaTracker(Environment& environment, const NeighborTable& ne
       monitor_(monitor) {}
 
 Replicas ReplicaTracker::poll_replicas(std::span<const NodeId> ignored_ids,
-                                       bool accepts_unconfirmed) {
+                                       bool accepts_unconfirmed, bool needs_final_key_order) {
   if (revocations_.has_lost_orders()) return {};
   Replicas replicas;
-  for (const auto& [id, is_unconfirmed] : replicas_) {
+  for (const auto& [id, is_unconfirmed, has_final_key_order] : replicas_) {
     if (!replicas.full() && (accepts_unconfirmed || !is_unconfirmed) &&
+        (has_final_key_order || !needs_final_key_order) &&
         !std::ranges::binary_search(ignored_ids, id))
       replicas.push_back(id);
   }
@@ -35,6 +36,7 @@ void ReplicaTracker::handle_status(const AuthenticatedFrame& frame) {
   Replica* replica = std::ranges::find(replicas_, sender.id, &Replica::id);
   if (replica == replicas_.end()) replica = &replicas_.push_back_evicting({sender.id});
   replica->is_unconfirmed = status->is_unconfirmed;
+  replica->has_final_key_order = status->has_final_key_order;
 }
 
 void ReplicaTracker::clear_replicas() {

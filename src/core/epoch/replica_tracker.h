@@ -2,7 +2,8 @@
 //
 // A status is sealed under a pairwise key and states only what its sender has on flash, and a
 // revoked node has no session. So a status with the node's own digest proves a durable copy of
-// every order at an unrevoked node. Nothing is transmitted unless the host polls.
+// every order that changes the state at an unrevoked node, and one of its flags a copy of the order
+// that names the final key. Nothing is transmitted unless the host polls.
 #pragma once
 
 #include "core/epoch/revocation_log.h"
@@ -18,8 +19,9 @@ class ReplicaTracker {
 
   /// Returns the first known replicas outside the sorted `ignored_ids`. While there are too few, a
   /// call queries further neighbours, at most once per reply timeout. `accepts_unconfirmed` refers
-  /// to StatusMessage::is_unconfirmed.
-  Replicas poll_replicas(std::span<const NodeId> ignored_ids, bool accepts_unconfirmed);
+  /// to StatusMessage::is_unconfirmed, and `needs_final_key_order` to has_final_key_order.
+  Replicas poll_replicas(std::span<const NodeId> ignored_ids, bool accepts_unconfirmed,
+                         bool needs_final_key_order = false);
 
   /// A neighbour may have lost its disk since its last status, so each hand-over starts with this.
   void clear_replicas();
@@ -32,6 +34,7 @@ class ReplicaTracker {
   struct Replica {
     NodeId id{};
     bool is_unconfirmed = false;
+    bool has_final_key_order = false;
   };
 
   void query_neighbors(const Replicas& known_ids, std::span<const NodeId> ignored_ids);

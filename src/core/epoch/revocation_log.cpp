@@ -244,9 +244,6 @@ RevocationLog::Result RevocationLog::add_order(ByteView order) {
   }
   head = verify_order(crypto_, read_signer_key(*head), order);
   if (!head) return tl::unexpected(head.error());
-  // The signer has probably named a device that was replaced since, and must learn of that.
-  if (head->kind == OrderKind::kDuty && !has_new_id(head->duty_words))
-    return OrderOutcome::kRedundant;
   if (head->is_evidence || would_close_duty_key(*head))
     return tl::unexpected(OrderError::kDutyLimitExceeded);
   return add_verified_order(*head, order);
@@ -516,7 +513,10 @@ tl::expected<RevocationState, OrderError> RevocationLog::evaluate_order(const St
       (is_searching() && state_search_->would_hide_state(make_query(next.rotation_count), order,
                                                          hasher_.compute_digest(next, &order)))) {
     speculative_write_count_ = 0;  // The order that compacts the log may add nothing.
-    if (is_reachable) exclude_unstored_order(order, next);
+    // Without a new id the key stays secret, and the node may never have room for the order.
+    const bool is_revocation =
+        next.revoked_count != state_.revoked_count || order.get_header().kind == OrderKind::kDuty;
+    if (is_reachable && is_revocation) exclude_unstored_order(order, next);
     return tl::unexpected(OrderError::kLimitExceeded);
   }
   return next;

@@ -8,6 +8,7 @@ namespace {
 constexpr unsigned kQueryFlag = 0x01;
 constexpr unsigned kKeyFlag = 0x02;
 constexpr unsigned kUnconfirmedFlag = 0x04;
+constexpr unsigned kFinalKeyOrderFlag = 0x08;
 constexpr unsigned kRestartRadiusShift = 4;
 
 }  // namespace
@@ -17,6 +18,7 @@ LinkPayload encode_status(const StatusMessage& status) {
   Writer writer(payload);
   const unsigned flags = (status.is_query ? kQueryFlag : 0) | (status.key ? kKeyFlag : 0) |
                          (status.is_unconfirmed ? kUnconfirmedFlag : 0) |
+                         (status.has_final_key_order ? kFinalKeyOrderFlag : 0) |
                          unsigned{status.restart_radius} << kRestartRadiusShift;
   writer.write_u8(static_cast<std::uint8_t>(flags))
       .write_u8(static_cast<std::uint8_t>(status.snr_db))
@@ -38,6 +40,7 @@ std::optional<StatusMessage> parse_status(ByteView payload) {
                        .epoch = Epoch{reader.read_u24()},
                        .digest = reader.read_array<StateDigest>(),
                        .is_unconfirmed = (flags & kUnconfirmedFlag) != 0,
+                       .has_final_key_order = (flags & kFinalKeyOrderFlag) != 0,
                        .restart_radius = static_cast<std::uint8_t>(flags >> kRestartRadiusShift)};
   if ((flags & kKeyFlag) != 0) {
     status.key = {reader.read_array<KeyCommitment>(), reader.read_array<KeyWrap>()};

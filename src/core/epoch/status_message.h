@@ -21,6 +21,8 @@ struct StatusMessage {
   std::optional<Key> key;
   /// The sender may lack an order that it once had, so its digest does not confirm a state.
   bool is_unconfirmed = false;
+  /// The sender stores an order that names the final key of its state.
+  bool has_final_key_order = false;
   /// RestartWatch::get_radius().
   std::uint8_t restart_radius = 0;
 };

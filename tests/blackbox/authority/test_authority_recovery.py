@@ -17,6 +17,7 @@ ROSTER = """id,role,site,x_m,y_m
 5,pump,Sluice,200,0
 """
 SITE_LIST = Path("identities/sites.json")
+ARCHIVES = Path(released_data.__file__).resolve().parent / "archives"
 RECOVER = "authority recover --sites farm.json --orders orders.json --yes"
 
 
@@ -532,3 +533,51 @@ def test_withdrawal_of_a_second_successor_names_no_controller(run_json, run_fiel
         run_json("replace", old_id, "--with", new_id, "--yes")
     assert "`provision`: 50\n" not in run_fieldmesh("authority", "withdraw", 9).stdout
     assert "`provision`: 50\n" in run_fieldmesh("authority", "withdraw", 1).stdout
+
+
+def test_overridden_standbys_are_never_reported_as_applied(run_json, run_on_node, submit_order):
+    shutil.copytree("authority", "copy")
+    move = run_json("move 3 --to 5 --yes")["order"]
+    overridden = run_json("standby --none --yes")["order"]
+    submit_order("standby 1 --to 5 --yes")
+
+    run_on_node(1, "submit", move)
+    assert "its standbys" in run_on_node(1, "submit", overridden, expected_status=1).stderr
+    result = submit_order("standby --none --yes --authority copy", expected_status=1)
+    assert "overridden" in result.stderr
+
+
+def test_restored_authority_activates_no_block(run_json):
+    Path("roster.csv").write_text("id,role,block\n1,pump,\n2,controller,North\n")
+    run_json("provision roster.csv")
+    Path("backup.json").unlink()
+    run_json("authority backup backup.json")
+    Path("image.bin").write_bytes(bytes(100))
+    run_json("firmware sign image.bin --board fieldmeshd --version 9 --output image.update")
+    restore_backup(run_json)
+
+    command = "firmware activate image.update --block North --output block.update"
+    assert "restored" in run_json(command, expected_status=2)["error"]
+    run_json("authority recover --sites farm.json --assume-current --yes")
+    run_json(command)
+
+
+def test_authority_of_0_4_0_passes_the_standbys_of_a_replaced_pump_on(run_json):
+    """It has signed `standby 1 --none` and `replace 1 --with 9`."""
+    shutil.copy(ARCHIVES / "authority_ff148ba6_standbys.json", "authority/authority.json")
+    assert {"pump": 9, "standbys": [5]} in run_json("standby")["standbys"]
+
+    order = run_json("inspect", run_json("rotate")["order"])
+
+    assert order["assignments"] == [{"id": 1, "pump": 9}]
+    assert order["standbys"] == [{"pump": 5, "standbys": [9]}, {"pump": 9, "standbys": []}]
+    assert {"pump": 9, "standbys": []} in run_json("standby")["standbys"]
+
+
+def test_authority_of_0_4_0_repeats_a_withdrawn_table_once(run_json):
+    """It has withdrawn `replace 1 --with 9`, so no node has its table version."""
+    shutil.copy(ARCHIVES / "authority_ff148ba6_withdrawal.json", "authority/authority.json")
+
+    first, second = (run_json("inspect", run_json("rotate")["order"]) for _ in range(2))
+
+    assert first["assignment_version"] == 1 and "assignment_version" not in second

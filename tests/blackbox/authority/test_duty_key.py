@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -255,3 +256,38 @@ def test_take_over_refuses_a_forged_order(offline_farm):
     result = offline_farm.run_command("authority take-over --orders orders.json --yes", 2)
 
     assert "signature is invalid" in result.stderr
+
+
+def test_duty_order_counts_after_the_roots_order_for_the_same_id(farm):
+    farm.submit_order(farm.sign_order("revoke 12"))
+    epoch = farm.get_status(11)["epoch"]
+
+    result = farm.submit_order(farm.sign_order("revoke 12 --duty-key duty.key"))
+
+    assert farm.get_status(11)["epoch"] == epoch + 1
+    assert "revokes nobody" in result.stderr
+
+
+def test_delegation_of_a_retired_key_can_be_submitted_again(farm):
+    farm.submit_order(farm.sign_order("authority delegate next.key --limit 2"))
+
+    assert "changed nothing" in farm.submit_order("delegation.order").stdout
+
+
+def test_second_revocation_fails_while_the_first_has_the_key(offline_farm):
+    pipe_path = offline_farm.directory / "passphrase"
+    os.mkfifo(pipe_path)
+    command = "revoke --duty-key duty.key --yes"
+    with ThreadPoolExecutor() as executor:
+        first = executor.submit(
+            offline_farm.run_command, f"{command} 11 --duty-passphrase-file passphrase"
+        )
+        # Opening the pipe waits until the first command reads it.
+        with pipe_path.open("w") as pipe:
+            assert "in use" in offline_farm.run_command(f"{command} 12", 1).stderr
+            pipe.write(ENVIRONMENT["FIELDMESH_DUTY_PASSPHRASE"])
+        first.result()
+
+    offline_farm.run_command(f"{command} 12")
+    fields = json.loads(offline_farm.run_command("inspect duty.key --json").stdout)
+    assert fields["revoked_ids"] == [11, 12]

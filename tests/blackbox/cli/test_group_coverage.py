@@ -246,7 +246,10 @@ def test_block_does_not_wait_for_a_retired_site(
 
     assert provision_roster(ROSTER + meadow) == [51]
     assert list_members(run_valve("open", "--block=East", "--duration=1h")) == [50]
-    assert provision_roster(ROSTER + meadow + pond.replace("51", "52")) == []
+    # A new row with that name would continue the retired site, so another site is renamed.
+    for name in ("Marsh", "Pond"):
+        row = pond.replace("51", "52").replace("Pond", name)
+        assert provision_roster(ROSTER + meadow + row) == []
     assert run_valve("close", "Pond")["controller"] == 52
     run_fieldmesh("replace", 51, "--with=53", "--yes")
     shutil.copy("identities/sites.json", station.site_list_path)

@@ -1,0 +1,224 @@
+// Sequences of commands whose result depends on what the nodes already have.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "authority_commands/operated_farm.h"
+#include "core/epoch/standbys.h"
+#include "host/site_list.h"
+
+namespace fieldmesh::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+NodeIdSet make_ids(std::uint32_t first_id, std::size_t id_count, std::uint32_t step = 1) {
+  NodeIdSet ids;
+  while (ids.size() < id_count) ids.insert(static_cast<NodeId>(first_id + step * ids.size()));
+  return ids;
+}
+
+/// Pumps 1 to 3, and controller 11 of pump 1.
+class CommandTest : public testing::Test {
+ protected:
+  CommandTest() {
+    farm.provision_rows("1,pump,100,,0\n2,pump,200,,0\n3,pump,300,,0\n11,controller,0,,0\n");
+    for (const NodeId id : make_ids(1, 3)) farm.install_device(id, Role::kPump);
+    farm.install_device(NodeId{11}, Role::kController);
+  }
+
+  void replace_pump(std::uint32_t old_id, std::uint32_t new_id, std::string_view options = "") {
+    const Json result =
+        farm.run_command(fmt::format("replace {} --with {} --yes {}", old_id, new_id, options));
+    farm.devices.erase(NodeId{old_id});
+    farm.install_device(NodeId{new_id}, Role::kPump);
+    farm.submit_orders(result);
+  }
+  Standbys list_standbys(std::uint32_t id) const {
+    return resolve_standbys(farm.get_log(), farm.devices.at(NodeId{id}).identity);
+  }
+
+  OperatedFarm farm;
+};
+
+TEST_F(CommandTest, StandbysPassToTheSuccessorOfAPump) {
+  farm.submit_command("standby 1 --none");
+  replace_pump(1, 16);
+  farm.provision_rows("20,controller,0,,0\n");
+  farm.install_device(NodeId{20}, Role::kController);
+  EXPECT_THAT(list_standbys(11), IsEmpty());
+  EXPECT_THAT(list_standbys(20), IsEmpty());
+}
+
+TEST_F(CommandTest, SparePumpTakesOverTheStandbysOfItsSite) {
+  farm.provision_rows("16,pump,0,yes,0\n");
+  farm.submit_command("standby 1 --to 3");
+  replace_pump(1, 16, "--spare");
+  EXPECT_THAT(list_standbys(11), ElementsAre(NodeId{3}));
+}
+
+TEST_F(CommandTest, ControllersOfARevokedPumpKeepItsStandbys) {
+  farm.submit_command("standby 1 --none");
+  farm.submit_command("revoke 1");
+  farm.submit_command("standby 2 --to 3");
+  EXPECT_THAT(list_standbys(11), IsEmpty());
+}
+
+TEST_F(CommandTest, SuccessorOfTheLastPumpGetsTheFinalKey) {
+  farm.submit_command("revoke 2 3");
+  replace_pump(1, 16);
+  EXPECT_TRUE(farm.get_log().get_final_key_index().has_final_key());
+}
+
+TEST_F(CommandTest, OrderAfterAWithdrawalCarriesWhatTheNodesLack) {
+  farm.submit_command("standby 1 --to 3");
+  for (const char* command : {"revoke --allow-unknown 50", "rotate"}) {
+    farm.run_command("replace 1 --with 16 --yes --spare");
+    farm.run_command("authority withdraw 1");
+    // A mistake in the order that has repeated the table must not lose that.
+    farm.run_command("revoke --allow-unknown 60 --yes");
+    farm.run_command("authority withdraw 60");
+    const std::string orders = farm.submit_command(command).at("order");
+    EXPECT_EQ(std::ranges::count(orders, '\n'), 0);
+    EXPECT_THAT(list_standbys(11), ElementsAre(NodeId{3}));
+  }
+  farm.run_command("revoke --allow-unknown 70 71 --yes");
+  farm.run_command("authority withdraw 70");
+  farm.submit_command("rotate");
+  EXPECT_TRUE(farm.get_log().is_revoked(NodeId{71}));
+}
+
+TEST_F(CommandTest, RecoveryEndsTheStateOfTwoTablesWithOneVersion) {
+  std::filesystem::copy("authority", "copy");
+  const Json other_move = farm.run_command("move 11 --to 3 --yes --authority copy");
+  farm.submit_command("move 11 --to 2");
+  farm.store_orders(other_move);
+  farm.run_command("authority recover --yes --sites identities/sites.json " +
+                   farm.write_order_list());
+  farm.submit_command("rotate");
+  EXPECT_EQ(farm.get_log().get_state().assignments.get_table_in_force().version, 2);
+}
+
+TEST_F(CommandTest, TakeOverChangesTheStateAndTheSiteList) {
+  farm.submit_command("authority delegate duty.key --limit 5");
+  farm.submit_duty_order(farm.run_command("revoke --duty-key duty.key 11 --yes"));
+  farm.submit_command("revoke 11");
+  farm.has_unknown_duty_order = false;
+  const Epoch epoch = farm.get_log().get_state().epoch;
+  farm.submit_command("authority take-over " + farm.write_order_list());
+  EXPECT_GT(farm.get_log().get_state().epoch, epoch);
+  EXPECT_EQ(Json::parse(std::ifstream("identities/sites.json")).at("revoked_ids"), Json{11});
+}
+
+TEST(RecoveryCommandTest, SiteListWithoutItsRevisionIsRefused) {
+  OperatedFarm farm;
+  farm.run_command("authority backup backup.json");
+  farm.provision_rows("1,pump,0,,0\n");
+  farm.run_command("authority restore backup.json --authority restored");
+  Json list = Json::parse(std::ifstream("identities/sites.json"));
+  list.erase("revision");
+  for (const int version : {3, 1}) {
+    list["version"] = version;
+    std::ofstream("edited.json") << list;
+    const CommandResult result = run_authority_command(
+        "authority recover --sites edited.json --assume-current --yes --authority restored");
+    EXPECT_THAT(result.json.value("error", ""), HasSubstr("edited"));
+  }
+}
+
+class FullLogHeavyTest : public CommandTest {
+ protected:
+  /// The ids of consecutive orders interleave, so they pack no better than random ones.
+  Json revoke_ids(std::size_t id_count) {
+    return farm.submit_command(
+        "revoke --allow-unknown " +
+        OperatedFarm::write_id_file(make_ids(20'000 + order_count++, id_count, 299'000 / 8192)));
+  }
+  /// Provisions `moved_ids`, and returns the command that moves them.
+  std::string prepare_move() {
+    std::string rows;
+    for (const NodeId id : moved_ids) rows += fmt::format("{},controller,0,,0\n", id);
+    farm.provision_rows(rows);
+    return "move --to 2 " + OperatedFarm::write_id_file(moved_ids);
+  }
+
+  NodeIdSet moved_ids = make_ids(1000, 8000);
+  std::uint32_t order_count = 0;
+};
+
+TEST_F(FullLogHeavyTest, MoveThatNoNodeCanStoreIsRefused) {
+  for (int count = 0; count < 7; ++count) revoke_ids(8192);
+  EXPECT_THAT(run_authority_command(prepare_move() + " --yes").json.value("error", ""),
+              HasSubstr("no room"));
+  farm.submit_command("move 1 --to 2");
+  EXPECT_FALSE(revoke_ids(8192).contains("ended_move_ids"));
+}
+
+TEST_F(FullLogHeavyTest, MoveFirstCompactsALogOfSmallOrders) {
+  for (std::uint32_t index = 0; index < 280; ++index) {
+    farm.store_orders(
+        farm.run_command("revoke --allow-unknown --yes " +
+                         OperatedFarm::write_id_file(make_ids(20'000 + 16 * index, 16))));
+  }
+  farm.submit_command(prepare_move());
+  EXPECT_EQ(farm.get_log().get_order_count(), 2U);
+}
+
+TEST_F(FullLogHeavyTest, RevocationsReachTheirLimitByEndingMoves) {
+  farm.submit_command(prepare_move());
+  for (int count = 0; count < 4; ++count) EXPECT_FALSE(revoke_ids(8192).contains("ended_move_ids"));
+  for (int count = 0; count < 3; ++count) revoke_ids(8192);
+  EXPECT_TRUE(revoke_ids(8192).contains("ended_move_ids"));
+  EXPECT_EQ(farm.get_log().get_state().revoked_count, kMaxRevokedCount);
+  EXPECT_THAT(farm.run_command("authority status").at("assignments"), testing::Not(IsEmpty()));
+  farm.check_catch_up();
+}
+
+class RosterCommandTest : public testing::Test {
+ protected:
+  std::vector<Site> provision_roster(const std::string& rows) {
+    std::ofstream("roster.csv") << "id,role,site,x_m,y_m,spare\n1,pump,West,0,0,\n"
+                                << "2,pump,East,9000,0,\n"
+                                << rows;
+    farm.run_command("provision roster.csv");
+    return load_site_list("identities/sites.json").value();
+  }
+
+  OperatedFarm farm;
+};
+
+TEST_F(RosterCommandTest, RenamingWithARoundedPositionIsNoMove) {
+  provision_roster("11,controller,Lng,100.123456,7.4,\n");
+  EXPECT_THAT(provision_roster("11,controller,Long,100,7,\n").back().former_sites, IsEmpty());
+  EXPECT_EQ(provision_roster("11,controller,Ford,200,7,\n").back().former_sites.size(), 1U);
+}
+
+TEST_F(RosterCommandTest, SpareThatIsInstalledInTwoEditsGetsTheNearestPump) {
+  provision_roster("11,controller,,,,yes\n");
+  provision_roster("11,controller,Ford,9000,50,yes\n");
+  EXPECT_EQ(provision_roster("11,controller,Ford,9000,50,\n").back().pump_id, NodeId{2});
+}
+
+TEST_F(RosterCommandTest, RevokedPumpIsNeverTheNearest) {
+  provision_roster("");
+  farm.run_command("revoke 1 --yes");
+  EXPECT_EQ(provision_roster("11,controller,Ford,10,0,\n").back().pump_id, NodeId{2});
+}
+
+TEST_F(RosterCommandTest, NewRowContinuesTheSiteOfARevokedController) {
+  provision_roster("11,controller,Ford,10,0,\n");
+  farm.run_command("revoke 11 --yes");
+  EXPECT_TRUE(provision_roster("").back().is_retired);
+  provision_roster("12,controller,Ford,10,0,\n");
+  farm.run_command("revoke Ford --yes");
+  const std::vector<Site> sites = provision_roster("13,controller,ford,10,0,\n");
+  ASSERT_EQ(sites.size(), 3U);
+  EXPECT_THAT(sites.back().replaced_ids, ElementsAre(NodeId{11}, NodeId{12}));
+  EXPECT_FALSE(sites.back().is_retired);
+  EXPECT_TRUE(std::filesystem::exists("identities/13.identity"));
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
