@@ -6,6 +6,7 @@
 #include "core/wire/codec.h"
 #include "host/text.h"
 #include "pump_store/migrations.h"
+#include "pump_store/stored_coverage.h"
 
 namespace fieldmesh {
 namespace {
@@ -67,6 +68,22 @@ std::optional<StoredRow> find_stored_row(const Database& database, NodeId id, bo
   return stored;
 }
 
+void scan_rows(const Database& database, std::string_view order, bool has_trailer,
+               std::map<NodeId, ControllerRow>& rows) {
+  for (Query row = database.start_query(
+           fmt::format("SELECT id, state FROM controllers ORDER BY id {}", order));
+       row.fetch_row();) {
+    const auto id = row.get_integer<NodeId>(0);
+    std::optional<StoredRow> stored = parse_stored_row(row, has_trailer);
+    if (!stored || is_misplaced(database, *stored)) {
+      database.record_damage(describe_damaged_row(stored ? stored->written_id : id));
+    } else if (!rows.emplace(id, std::move(stored->row)).second) {
+      // A damaged pointer leads to a page twice, in place of another one.
+      database.throw_damage("a page of controllers is damaged");
+    }
+  }
+}
+
 /// A message that has a checksum was committed together with a row of its source.
 bool has_written_row(const Database& database, NodeId source) {
   return database.query_integer<bool>(
@@ -80,19 +97,23 @@ bool has_written_row(const Database& database, NodeId source) {
 std::vector<ControllerRow> load_controller_rows(const Database& database) {
   const ReadSnapshot snapshot(database);
   const bool has_trailer = has_trailers(database);
-  std::vector<ControllerRow> rows;
-  for (Query row = database.start_query("SELECT id, state FROM controllers ORDER BY id");
-       row.fetch_row();) {
-    const auto id = row.get_integer<NodeId>(0);
-    std::optional<StoredRow> stored = parse_stored_row(row, has_trailer);
-    if (!stored || is_misplaced(database, *stored)) {
-      database.record_damage(describe_damaged_row(stored ? stored->written_id : id));
-      continue;
+  std::map<NodeId, ControllerRow> rows_by_id;
+  try {
+    scan_rows(database, "ASC", has_trailer, rows_by_id);
+  } catch (const CorruptDatabaseError&) {
+    // The other end, and then each controller whose position matters, lead past the damaged pages.
+    try_store_access([&] { scan_rows(database, "DESC", has_trailer, rows_by_id); });
+    for (const NodeId id : list_range_sources(database, kNoNode, SIZE_MAX)) {
+      try_store_access([&] {
+        if (const auto stored = find_stored_row(database, id, has_trailer))
+          rows_by_id.emplace(id, stored->row);
+      });
     }
-    if (!rows.empty() && rows.back().id >= id)
-      database.throw_damage("the rows of controllers are out of order");
-    rows.push_back(std::move(stored->row));
+    if (rows_by_id.empty()) throw;
   }
+  std::vector<ControllerRow> rows;
+  rows.reserve(rows_by_id.size());
+  for (auto& [id, row] : rows_by_id) rows.push_back(std::move(row));
   return rows;
 }
 

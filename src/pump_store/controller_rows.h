@@ -7,7 +7,8 @@
 
 namespace fieldmesh {
 
-/// Omits the damaged rows, and reports them through Database::find_damage().
+/// Omits the damaged rows, and reports them through Database::find_damage(). Throws
+/// CorruptDatabaseError if a damaged page leaves no row.
 std::vector<ControllerRow> load_controller_rows(const Database& database);
 /// Throws CorruptDatabaseError if the row is damaged.
 std::optional<ControllerRow> find_controller_row(const Database& database, NodeId id);

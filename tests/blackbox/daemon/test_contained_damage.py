@@ -1,5 +1,6 @@
 """Damage in station.db is detected, and stops only the controllers that need the damaged bytes."""
 
+import shutil
 import signal
 
 import pytest
@@ -11,7 +12,7 @@ from support.database_damage import (
     list_leaf_pages,
     query_rows,
 )
-from support.local_mesh import PUMP, RELAY, THIEF, wait_until
+from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 
 AFFECTED, OTHER = RELAY, THIEF
 
@@ -19,6 +20,8 @@ AFFECTED, OTHER = RELAY, THIEF
 @pytest.fixture
 def path(station):
     station.mesh.start_nodes(OTHER)
+    # Without it, the pump takes a controller whose record is damaged for an unknown one.
+    shutil.copy(station.site_list_path, station.directory)
     return station.directory / "station.db"
 
 
@@ -72,6 +75,20 @@ def test_damaged_record_holds_one_controller(station, run_on_node, path, tmp_pat
     index = {"epoch": record.index(digest) - 2, "session key": 1, "id": -5}[field]
     flip_bit_in_value(path, record, index, 0x02)
     assert "station.db" in station.run_command("backup", tmp_path / "b", expected_status=1).stderr
+    assert_only_affected_controller_waits(station, run_on_node)
+
+
+def test_damaged_page_of_records_holds_only_its_controllers(station, run_on_node, path):
+    for source in (AFFECTED, OTHER):
+        station.deliver_readings(b"first", source=source)
+    run_on_node(PUMP, "valve", "open", AFFECTED, "--duration=1h", "--wait")
+    stop_pump(station)
+    # A row of this size has a page to itself, between those of the two controllers.
+    station.execute_sql("station.db", f"INSERT INTO controllers VALUES ({LEAF}, zeroblob(4000))")
+    pages = list_leaf_pages(path, "controllers")
+    assert len(pages) == 3
+    for page in pages[:2]:
+        erase_page(path, page)
     assert_only_affected_controller_waits(station, run_on_node)
 
 
