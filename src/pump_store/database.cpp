@@ -12,6 +12,9 @@
 namespace fieldmesh {
 namespace {
 
+/// A deferred script whose attempt takes at most this long is tried again with each transaction.
+constexpr auto kMaxPromptScriptDuration = std::chrono::milliseconds(500);
+
 std::string describe_error(sqlite3* connection, std::string_view reason) {
   return fmt::format("{}: {}", sqlite3_db_filename(connection, "main"), reason);
 }
@@ -133,6 +136,9 @@ void Database::execute_script(const std::string& sql) {
 }
 
 void Database::run_transaction(const std::function<void()>& write_rows) {
+  const auto start_time = std::chrono::steady_clock::now();
+  if (!deferred_script_.empty() && start_time < script_retry_at_)
+    std::rethrow_exception(script_error_);
   try {
     try {
       attempt_transaction(write_rows);
@@ -142,13 +148,20 @@ void Database::run_transaction(const std::function<void()>& write_rows) {
       attempt_transaction(write_rows);
     }
   } catch (...) {
-    if (!deferred_script_.empty()) apply_deferred_script();
+    if (deferred_script_.empty()) throw;
+    apply_deferred_script();
+    const auto end_time = std::chrono::steady_clock::now();
+    if (end_time - start_time > kMaxPromptScriptDuration) {
+      script_retry_at_ = end_time + 10 * (end_time - start_time);
+      script_error_ = std::current_exception();
+    }
     throw;
   }
 }
 
 void Database::commit_or_defer_script(std::string sql) {
   deferred_script_ = std::move(sql);
+  script_retry_at_ = {};
   execute_script("PRAGMA cache_spill = OFF");  // The changed pages may have to stay in memory.
   try {
     run_transaction([] {});

@@ -3,6 +3,7 @@
 
 #include <sqlite3.h>
 
+#include <exception>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -119,7 +120,8 @@ class Database {
   void run_transaction(const std::function<void()>& write_rows);
 
   /// Commits `sql` in one transaction. If the disk refuses that, only this connection sees its
-  /// effect, until the next successful run_transaction() commits it too.
+  /// effect, until the next successful run_transaction() commits it too. Each attempt
+  /// runs the script again, so after a slow one, transactions fail at once for ten times as long.
   void commit_or_defer_script(std::string sql);
 
   /// As run_transaction(), but `write_rows` does not see the effect of a deferred script. It can so
@@ -159,6 +161,8 @@ class Database {
 
   std::shared_ptr<DatabaseFiles> files_;  // Declared first, because it must outlive connection_.
   std::string deferred_script_;
+  std::chrono::steady_clock::time_point script_retry_at_;
+  std::exception_ptr script_error_;
   std::size_t uncertain_commit_count_ = 0;
   mutable std::optional<std::string> damage_;
   mutable std::set<std::string> verified_tables_;
