@@ -479,7 +479,8 @@ Duration Initiator::draw_backoff() const {
   unsigned max_count = request_->max_backoff_slot_count;
   if (control_channel_ != kControlChannel && !hopper_.is_avoided(kControlChannel))
     max_count = std::min(max_count, kMaxAlternateBackoffSlotCount);
-  return draw_slots(0, std::clamp(slot_count << exponent, 1U, std::max(slot_count, max_count)) - 1);
+  return draw_slots(
+      0, std::clamp(slot_count << exponent, 1U, std::max({1U, slot_count, max_count})) - 1);
 }
 
 /// Returns a whole number of backoff slots, uniform in [min_count, max_count].
