@@ -69,11 +69,11 @@ def test_damaged_boot_record_repeats_messages(local_mesh, station):
     station.deliver_readings(b"first")
     local_mesh.stop_node(PUMP, signal.SIGTERM)
     local_mesh.start_nodes(PUMP)
+    station.deliver_readings(b"second", b"third")
     local_mesh.stop_node(PUMP, signal.SIGTERM)
     boot = json.loads((station.directory / "node.json").read_text())["boots"][0]["id"]
     flip_bit_in_value(station.directory / "node.json", b'"initial_cursor": 1', 18, 0x08)
     local_mesh.start_nodes(PUMP)
-    station.deliver_readings(b"second", b"third")
     # A reader of the first boot can hold cursor 3 if that boot's last messages were rolled back.
     assert local_mesh.connect_client(PUMP).read_inbox(after=3, boot=boot)[-2:] == [
         b"second", b"third"
