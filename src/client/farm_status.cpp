@@ -12,6 +12,8 @@ namespace fieldmesh::client {
 namespace {
 
 constexpr std::size_t kMaxSiteMatchCount = 50;
+/// By this uptime, a pump has heard of every other that runs, even on the largest farm.
+constexpr Uptime kPumpDiscoveryTime = 3min;
 
 /// The name of each list of `pump_status`, and of the value in its entries.
 constexpr std::array kStatusLists{
@@ -141,15 +143,27 @@ Result<Json> search_farm_sites(const RequestSender& send_request, const std::vec
   return Json{{"match_count", matches.size()}, {"sites", std::move(entries)}};
 }
 
-std::vector<NodeId> list_unreachable_pumps(const PumpSummaries& summaries,
-                                           const std::vector<Site>& sites) {
-  std::vector<NodeId> ids;
-  for (const PumpSummary& pump : summaries.pumps) {
-    if (!pump.unreachable_since) continue;
-    const auto site = std::ranges::find(sites, pump.id, &Site::id);
-    if (site == sites.end() || !site->is_out_of_service) ids.push_back(pump.id);
+Result<std::vector<NodeId>> list_unreachable_pumps(const RequestSender& send_request,
+                                                   const std::vector<Site>& sites) {
+  FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries,
+                       fetch_summaries(send_request, {{"cached", true}}));
+  std::set<NodeId> ids;
+  for (const Site& site : sites) {
+    if (site.role == Role::kPump && !site.is_spare && summaries.uptime > kPumpDiscoveryTime)
+      ids.insert(site.id);
   }
-  return ids;
+  for (const PumpSummary& pump : summaries.pumps) ids.erase(pump.id);
+  if (!ids.empty()) {
+    FIELDMESH_TRY_ASSIGN(const Json revocations, fetch_revocations(send_request));
+    for (const Json& id : revocations.at("revoked")) ids.erase(id.get<NodeId>());
+  }
+  for (const PumpSummary& pump : summaries.pumps) {
+    if (pump.unreachable_since) ids.insert(pump.id);
+  }
+  for (const Site& site : sites) {
+    if (site.is_out_of_service) ids.erase(site.id);
+  }
+  return std::vector(ids.begin(), ids.end());
 }
 
 }  // namespace fieldmesh::client

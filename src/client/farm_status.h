@@ -15,8 +15,8 @@ namespace fieldmesh::client {
 [[nodiscard]] Result<Json> search_farm_sites(const RequestSender& send_request,
                                              const std::vector<Site>& sites, std::string_view text);
 
-/// Leaves out the pumps that `sites` has marked out of service.
-std::vector<NodeId> list_unreachable_pumps(const PumpSummaries& summaries,
-                                           const std::vector<Site>& sites);
+/// Returns the pumps in service that have missed a roll call, or that only `sites` knows of.
+[[nodiscard]] Result<std::vector<NodeId>> list_unreachable_pumps(const RequestSender& send_request,
+                                                                 const std::vector<Site>& sites);
 
 }  // namespace fieldmesh::client

@@ -54,11 +54,9 @@ void query_node(StationContext& station, Health& health) {
         query_unconfirmed_close_ids(store, *health.controllers, health.time);
   });
   // An older fieldmeshd has no such result.
-  if (const auto summaries =
-          client::fetch_summaries(pump.get_request_sender(), {{"cached", true}})) {
-    health.unreachable_pump_ids =
-        client::list_unreachable_pumps(*summaries, health.sites.index->get_sites());
-  }
+  if (auto ids = client::list_unreachable_pumps(pump.get_request_sender(),
+                                                health.sites.index->get_sites()))
+    health.unreachable_pump_ids = *std::move(ids);
 }
 
 /// Passes the codes of `alarms` to the node, whose summary shows them to the other pumps.

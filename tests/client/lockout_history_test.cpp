@@ -1,5 +1,6 @@
 // Histories in which the lockout answer must count or wait for a device, and their counterparts in
 // which it must be final.
+#include "client/farm_status.h"
 #include "support/transport/lockout_farm.h"
 
 namespace fieldmesh::test {
@@ -165,6 +166,20 @@ TEST_F(LockoutHistoryTest, ShortWaitForWitnessesHidesNoContact) {
   EXPECT_EQ(wait_for_answer({kStolenController}), "Not yet");
   get_controller(104).partition = 0;
   EXPECT_EQ(wait_for_answer({kStolenController}), "All reachable");
+}
+
+TEST_F(LockoutHistoryTest, EmptyPumpReportsAListedPumpThatItNeverHearsAsUnreachable) {
+  steal_pump();
+  farm.get_pump(2).stop_daemon();
+  replace_disk(1);
+  const auto list_unreachable_ids = [this] {
+    const auto sender = std::bind_front(&ModelPump::execute_request, &farm.get_pump(1));
+    return client::list_unreachable_pumps(sender, farm.list_sites()).value();
+  };
+  farm.run_for(1min);
+  EXPECT_THAT(list_unreachable_ids(), testing::IsEmpty());
+  farm.run_for(3min);
+  EXPECT_EQ(list_unreachable_ids(), std::vector{NodeId{2}});
 }
 
 }  // namespace

@@ -45,7 +45,8 @@ class LockoutHistory {
     run_for(30s);
   }
 
-  /// After all faults have ended, every pump excuses exactly one flat battery.
+  /// After all faults have ended, every pump excuses exactly one flat battery, and perhaps a dead
+  /// pump.
   void expect_final_answers() {
     questions_.clear();
     std::vector<ModelPump*> honest_pumps;
@@ -58,12 +59,22 @@ class LockoutHistory {
     ModelController& flat_controller = farm_.add_controller(to_underlying(honest_pumps[0]->id));
     for (auto& [id, controller] : farm_.controllers) {
       controller.is_running = !stolen_ids_.contains(id);
+      controller.home_id = kNoNode;
       if (stolen_ids_.contains(controller.owner_id)) controller.owner_id = honest_pumps[0]->id;
     }
     // An order that only a stolen pump or a lost disk had is submitted again.
     flat_controller.orders = (1U << farm_.orders.size()) - 1;
     run_for(75s);
     flat_controller.is_running = false;
+    std::set expected_ids{flat_controller.id};
+    if (honest_pumps.size() > 1 && draw_number(3) == 0) {
+      ModelPump& dead_pump = *honest_pumps.back();
+      honest_pumps.pop_back();
+      dead_pump.stop_daemon();
+      expected_ids.insert(dead_pump.id);
+      for (auto& [id, controller] : farm_.controllers) controller.standby_id = honest_pumps[0]->id;
+      run_for(3min);
+    }
     run_for(80s);
     const NodeId thief_id{999};
     farm_.submit_revocation(thief_id, *honest_pumps[0]);
@@ -73,7 +84,7 @@ class LockoutHistory {
       run_for(1s);
     for (Question& question : questions_)
       ADD_FAILURE() << "no final answer: " << client::encode_lockout(*question.poll_answer());
-    EXPECT_EQ(last_excused_ids_, std::set{flat_controller.id});
+    EXPECT_EQ(last_excused_ids_, expected_ids);
   }
 
   std::string log;
@@ -81,7 +92,7 @@ class LockoutHistory {
   std::size_t excuse_count = 0;
 
  private:
-  static constexpr std::uint32_t kFaultKindCount = 12;
+  static constexpr std::uint32_t kFaultKindCount = 13;
 
   struct Question {
     Question(ModelPump& asked_pump, std::vector<Site> site_list, std::vector<NodeId> named_ids,
@@ -183,6 +194,11 @@ class LockoutHistory {
       case 10:
         farm_.add_controller(to_underlying(pump.id)).is_added_later = true;
         return write_log("add a controller to pump", pump.id);
+      case 11:
+        if (controller.home_id == kNoNode) controller.home_id = controller.owner_id;
+        controller.owner_id = pump.id;
+        return write_log(fmt::format("lend to pump {} controller", to_underlying(pump.id)),
+                         controller.id);
       default:
         for (auto& [id, other] : farm_.controllers) {
           if (other.owner_id == pump.id) out_of_service_ids_.insert(id);

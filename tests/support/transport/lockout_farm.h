@@ -28,6 +28,8 @@ struct ModelDevice {
 struct ModelController : ModelDevice {
   NodeId owner_id{};
   NodeId standby_id{};
+  /// If set, the site list gives this pump, and `owner_id` is a temporary one.
+  NodeId home_id{};
   /// Outdated site lists lack it.
   bool is_added_later = false;
   Instant contact_due_at{};
@@ -214,7 +216,9 @@ class LockoutFarm {
     for (const auto& [id, pump] : pumps) sites.push_back({.id = id, .role = Role::kPump});
     for (const auto& [id, controller] : controllers) {
       if (!is_outdated || !controller.is_added_later)
-        sites.push_back({.id = id, .pump_id = controller.owner_id});
+        sites.push_back(
+            {.id = id,
+             .pump_id = controller.home_id != kNoNode ? controller.home_id : controller.owner_id});
     }
     return sites;
   }
