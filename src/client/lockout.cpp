@@ -65,10 +65,12 @@ class Tally {
   std::map<NodeId, std::optional<UnconfirmedDevice>> devices_;
 };
 
+std::string format_id_list(const auto& ids) { return fmt::format("{}", fmt::join(ids, " ")); }
+
 /// The parameter `devices`, by which the pump judges silence at the order that revoked them.
 Json encode_query(const LockoutQuery& query) {
   if (query.required_ids.empty()) return Json::object();
-  return {{"devices", fmt::format("{}", fmt::join(query.required_ids, " "))}};
+  return {{"devices", format_id_list(query.required_ids)}};
 }
 
 bool is_challenge_open(const PumpSummaries& summaries, const PumpSummary& pump) {
@@ -421,11 +423,14 @@ Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   // A pump that has just been cut off may have missed an order.
   const bool needs_contact = lockout.is_final() || lockout.is_pending || has_challenged_;
   bool is_challenge_due = lockout.is_pending;
+  // Each challenged pump floods a summary, so one straggler must not make all of them answer.
+  std::vector<NodeId> challenged_ids;
   for (const PumpSummary& pump : summaries.pumps) {
     const bool is_heard = is_recently_heard(summaries, pump, contact_window);
-    if (!needs_contact || judge_pump(summaries, pump, window) ||
-        (is_heard && pump.has_same_devices))
-      continue;
+    const bool is_unconfirmed = judge_pump(summaries, pump, window).has_value();
+    if (!is_unconfirmed && is_heard && pump.has_same_devices) continue;
+    challenged_ids.push_back(pump.id);
+    if (!needs_contact || is_unconfirmed) continue;
     lockout.unconfirmed_pumps.push_back({{pump.id}, Reason::kCounting});
     is_challenge_due = true;
     // Each answer names only a few of the devices that the other pump lacks.
@@ -435,7 +440,8 @@ Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   has_challenged_ = lockout.is_pending;
   if (is_challenge_due)
     FIELDMESH_TRY(
-        fetch_summaries(send_request, {{"challenge_before_ms", contact_window.start.count()}}));
+        fetch_summaries(send_request, {{"challenge_before_ms", contact_window.start.count()},
+                                       {"challenged_pumps", format_id_list(challenged_ids)}}));
   return lockout;
 }
 

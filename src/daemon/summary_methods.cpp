@@ -41,9 +41,8 @@ Json encode_report(const PumpReport& report, const SilenceProof& proof) {
           {"informed", proof.is_informed(report.pump_id)}};
 }
 
-/// Takes the parameter `devices`.
-std::vector<NodeId> take_revoked_ids(Request& request) {
-  std::istringstream words(request.take_optional<std::string>("devices").value_or(""));
+std::vector<NodeId> take_id_list(Request& request, const char* name) {
+  std::istringstream words(request.take_optional<std::string>(name).value_or(""));
   std::vector<NodeId> ids;
   bool is_valid = true;
   for (std::string word; words >> word;) {
@@ -52,13 +51,15 @@ std::vector<NodeId> take_revoked_ids(Request& request) {
     is_valid &= error == std::errc{} && end == word.data() + word.size() && id <= kMaxNodeId;
     ids.push_back(NodeId{id});
   }
-  if (!is_valid) throw RequestFailure(kBadRequest, "devices must be ids, separated by spaces");
+  if (!is_valid)
+    throw RequestFailure(kBadRequest, fmt::format("{} must be ids, separated by spaces", name));
   return ids;
 }
 
 Json list_summaries(const SummarizedPump& pump, Request& request) {
-  const std::vector<NodeId> revoked_ids = take_revoked_ids(request);
+  const std::vector<NodeId> revoked_ids = take_id_list(request, "devices");
   const auto challenge_time = request.take_optional<std::uint64_t>("challenge_before_ms");
+  const std::vector<NodeId> challenged_ids = take_id_list(request, "challenged_pumps");
   const bool is_cached = request.take_optional<bool>("cached").value_or(false);
   request.reject_unknown_fields();
 
@@ -66,7 +67,7 @@ Json list_summaries(const SummarizedPump& pump, Request& request) {
   const std::uint64_t uptime_ms = exchange.get_time().time_since_epoch() / 1ms;
   if (challenge_time)
     exchange.challenge_pumps(
-        Instant{std::chrono::milliseconds(std::min(*challenge_time, uptime_ms))});
+        Instant{std::chrono::milliseconds(std::min(*challenge_time, uptime_ms))}, challenged_ids);
   if (!is_cached) exchange.get_publisher().refresh_table();
   exchange.refresh_reports();
   const SilenceProof proof = exchange.prove_silence(revoked_ids);
@@ -131,7 +132,7 @@ std::pair<std::span<const TableEntry>, std::optional<NodeId>> select_table_page(
 Json read_summary_page(const SummarizedPump& pump, Request& request) {
   const PumpReport& report = find_pump_report(pump, request.take_required<NodeId>("pump"));
   const NodeId first_id = request.take_optional<NodeId>("first").value_or(kNoNode);
-  const std::vector<NodeId> revoked_ids = take_revoked_ids(request);
+  const std::vector<NodeId> revoked_ids = take_id_list(request, "devices");
   request.reject_unknown_fields();
 
   pump.exchange.refresh_reports();

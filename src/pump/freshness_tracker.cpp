@@ -4,11 +4,16 @@
 
 #include "pump/pump_limits.h"
 #include "pump/summary_limits.h"
+#include "pump/summary_messages.h"
 
 namespace fieldmesh {
 namespace {
 
 constexpr std::size_t kMaxOwnTokenCount = 256;
+/// Statuses and heartbeats take less than this part of a link's rate.
+constexpr int kBacklogDivisor = 4;
+/// Fewer echoes fit in a summary's second fragment, and give more exact bounds.
+constexpr int kMinBootEchoCount = 28;
 
 }  // namespace
 
@@ -23,6 +28,11 @@ void FreshnessTracker::add_pump(NodeId pump_id) {
     peer.contact.challenged_at = roll_call_at_;
     peer.challenged_at = peer.received_at;
   }
+}
+
+void FreshnessTracker::remove_pump(NodeId pump_id) {
+  peers_.erase(pump_id);
+  boots_.remove_pump(pump_id);
 }
 
 std::vector<NodeId> FreshnessTracker::list_pump_ids() const {
@@ -43,8 +53,22 @@ Duration FreshnessTracker::get_timeout() const {
   for (const NodeId id : context_.network.list_reachable_pumps())
     round_trip = std::max(round_trip, context_.network.estimate_round_trip(id));
   // The two farthest pumps are at most twice as far apart as either is from a landmark.
-  return std::clamp(2 * round_trip + 2 * (get_pump_count() - 1) * kPublishIntervalPerPump,
-                    kMinChallengeTimeout, kMaxChallengeTimeout);
+  const Duration answer_time =
+      std::clamp(2 * round_trip + 2 * (get_pump_count() - 1) * kPublishIntervalPerPump,
+                 kMinChallengeTimeout, kMaxChallengeTimeout);
+  return std::max(answer_time, flood_ends_at_ - context_.clock.get_time());
+}
+
+Duration FreshnessTracker::compute_flood_time(Instant received_after) const {
+  int fragment_count = 0;
+  for (const auto& [id, peer] : peers_)
+    fragment_count += peer.received_at > received_after ? peer.fragment_count : 0;
+  return fragment_count * kLinkSegmentFrameTimes * context_.network.get_frame_time();
+}
+
+bool FreshnessTracker::has_backlog() const {
+  const Duration timeout = get_timeout();
+  return compute_flood_time(context_.clock.get_time() - timeout) > timeout / kBacklogDivisor;
 }
 
 bool FreshnessTracker::is_roll_call_open() const {
@@ -71,12 +95,40 @@ void FreshnessTracker::handle_summary(const SignedSummary& summary) {
     peer.roll_call_serial = 0;
     peer.challenge_serial.reset();
     peer.challenge_count = 0;
+    peer.boot_echo.reset();
     if (peer.version != 0)
       peer.challenged_at.reset();  // The new boot may have missed the challenge.
   }
+  peer.fragment_count = static_cast<int>(SummaryFragment::count_fragments(summary.bytes.size()));
   update_bound(peer, summary.summary);
   record_challenge(peer, summary);
+  boots_.add_boot(summary.summary.pump_id, peer.clock_id, peer.received_at);
+  if (summary.summary.boot_echo) peer.boot_echo = {*summary.summary.boot_echo, peer.version};
+  apply_bound(peer);
+  // This summary may have completed the set of boots that another pump has echoed.
+  for (auto& [id, other] : peers_) match_boot_echo(other);
+}
+
+void FreshnessTracker::match_boot_echo(Peer& peer) {
+  if (!peer.boot_echo) return;
+  const auto& [echo, version] = *peer.boot_echo;
+  const auto signed_at = boots_.find_signing_bound(echo, context_.identity.get_id());
+  if (!signed_at) return;
+  const Instant heard_at =
+      *signed_at + subtract_clock_drift(std::chrono::milliseconds(peer.version - version));
+  peer.contact.heard_at = std::max(peer.contact.heard_at.value_or(heard_at), heard_at);
+  peer.boot_echo.reset();
+  apply_bound(peer);
+}
+
+void FreshnessTracker::apply_bound(Peer& peer) {
   PumpContact& contact = peer.contact;
+  if (contact.heard_at) {
+    contact.heard_at = std::min(*contact.heard_at, peer.received_at);
+    // A summary that congestion has delayed does not make the bound worse.
+    peer.bound_error =
+        std::min(peer.bound_error.value_or(Duration::max()), peer.received_at - *contact.heard_at);
+  }
   if (contact.heard_at >= contact.challenged_at) contact.challenged_at.reset();
   if (peer.expected_since && contact.heard_at >= *peer.expected_since - kRollCallTimeout) {
     peer.expected_since.reset();
@@ -85,28 +137,20 @@ void FreshnessTracker::handle_summary(const SignedSummary& summary) {
 }
 
 void FreshnessTracker::update_bound(Peer& peer, const Summary& summary) {
-  const auto subtract_drift = [](Duration time) {
-    return time - time / (1'000'000 / kMaxClockDriftPpm);
-  };
   std::optional<Instant>& heard_at = peer.contact.heard_at;
   if (heard_at) {
     const Duration elapsed = std::chrono::milliseconds(summary.version - peer.version);
-    *heard_at += subtract_drift(elapsed);
-    if (peer.bound_error) *peer.bound_error += 2 * (elapsed - subtract_drift(elapsed));
+    *heard_at += subtract_clock_drift(elapsed);
+    if (peer.bound_error) *peer.bound_error += 2 * (elapsed - subtract_clock_drift(elapsed));
   }
   for (const SummaryEcho& echo : summary.echoes) {
     const auto own =
         std::ranges::find(own_tokens_, echo.token, &decltype(own_tokens_)::value_type::first);
     if (own != own_tokens_.end())
-      heard_at = std::max(heard_at, std::optional(own->second + subtract_drift(echo.hold_time)));
+      heard_at =
+          std::max(heard_at, std::optional(own->second + subtract_clock_drift(echo.hold_time)));
   }
   peer.received_at = context_.clock.get_time();
-  if (heard_at) {
-    heard_at = std::min(*heard_at, peer.received_at);
-    // A summary that congestion has delayed does not make the bound worse.
-    peer.bound_error =
-        std::min(peer.bound_error.value_or(Duration::max()), peer.received_at - *heard_at);
-  }
   peer.clock_id = summary.clock_id;
   peer.version = summary.version;
 }
@@ -133,7 +177,10 @@ void FreshnessTracker::record_challenge(Peer& peer, const SignedSummary& signed_
     peer.challenge_serial = summary.challenge_serial;
     expect_all_pumps();
   }
-  if (is_new || peer.echo) peer.echo = {signed_summary.get_token(), peer.received_at};
+  if (is_new || peer.echo) {
+    peer.echo = {signed_summary.get_token(), peer.received_at,
+                 /*is_of_boot=*/summary.roll_call_serial == 1 && !is_named};
+  }
 }
 
 void FreshnessTracker::expect_all_pumps() {
@@ -169,8 +216,10 @@ void FreshnessTracker::start_roll_call() {
 
 void FreshnessTracker::run_timers() {
   const Instant now = context_.clock.get_time();
+  flood_ends_at_ = std::max(flood_ends_at_, now + compute_flood_time(Instant::min()));
   const Duration timeout = get_timeout();
   const Duration heartbeat_interval = get_pump_count() * kHeartbeatIntervalPerPump;
+  const bool is_busy = has_backlog();
   for (auto& [id, peer] : peers_) {
     PumpContact& contact = peer.contact;
     const bool is_exact = peer.bound_error && *peer.bound_error < timeout;
@@ -180,17 +229,37 @@ void FreshnessTracker::run_timers() {
                             peer.challenge_count < 2;
     const Duration backoff = compute_backoff(timeout, std::max(peer.challenge_count, 1U) - 1, 1h);
     // The other pumps have probably been discovering too.
-    const auto asked_at =
-        peer.challenged_at ? std::max(peer.challenged_at, discovered_at_) : std::nullopt;
-    if (!is_exact && may_answer && asked_at <= now - backoff) {
+    const Instant asked_at =
+        peer.challenged_at ? *std::max(peer.challenged_at, discovered_at_) : Instant::min();
+    // An answer that is queued gives no exact bound either.
+    const bool is_deferred = is_busy && (contact.heard_at || peer.challenged_at);
+    if (!is_exact && may_answer && !is_deferred && asked_at <= now - backoff) {
       peer.challenged_at = now;
       ++peer.challenge_count;
       start_challenge(peer);
     }
     if (!peer.expected_since && now > peer.received_at + 2 * heartbeat_interval + timeout)
       start_challenge(peer);
-    if (peer.expected_since && now > *peer.expected_since + std::max(kRollCallTimeout, 2 * timeout))
+    if (!peer.expected_since || (is_busy && peer.received_at > *peer.expected_since)) continue;
+    if (now > *peer.expected_since + std::max(kRollCallTimeout, 2 * timeout))
       contact.unreachable_since = peer.expected_since;
+  }
+}
+
+void FreshnessTracker::add_echoes(Summary& summary) {
+  const Instant now = context_.clock.get_time();
+  const auto is_of_boot = [](const auto& entry) {
+    return entry.second.echo && entry.second.echo->is_of_boot;
+  };
+  summary.echoes.clear();
+  summary.boot_echo.reset();
+  if (!own_tokens_.empty() && peers_.size() < UINT8_MAX &&
+      std::ranges::count_if(peers_, is_of_boot) >= kMinBootEchoCount)
+    summary.boot_echo = boots_.build_echo(now);
+  for (const auto& entry : peers_) {
+    const std::optional<Echo>& echo = entry.second.echo;
+    if (echo && !(summary.boot_echo && is_of_boot(entry)) && summary.echoes.size() < kMaxPumpCount)
+      summary.echoes.push_back({echo->token, now - echo->received_at});
   }
 }
 
@@ -198,16 +267,14 @@ void FreshnessTracker::complete_summary(Summary& summary) {
   const Instant now = context_.clock.get_time();
   const Duration timeout = get_timeout();
   summary.challenged_ids.clear();
-  summary.echoes.clear();
   const bool was_roll_call_open = is_roll_call_open();
   for (auto& [id, peer] : peers_) {
     if (peer.contact.challenged_at && (!was_roll_call_open || peer.asked_at > roll_call_at_))
       summary.challenged_ids.push_back(id);
     peer.answer_due_at = std::min(peer.answer_due_at, now);
     if (now > peer.answer_due_at + timeout) peer.echo.reset();
-    if (peer.echo && summary.echoes.size() < kMaxPumpCount)
-      summary.echoes.push_back({peer.echo->token, now - peer.echo->received_at});
   }
+  add_echoes(summary);
   if (std::exchange(has_new_challenge_, false)) {
     ++challenge_serial_;
     if (std::exchange(is_roll_call_due_, false) ||
@@ -224,6 +291,7 @@ void FreshnessTracker::complete_summary(Summary& summary) {
 }
 
 void FreshnessTracker::record_own_summary(const SignedSummary& summary) {
+  boots_.add_boot(summary.summary.pump_id, summary.summary.clock_id, context_.clock.get_time());
   own_tokens_.emplace_front(summary.get_token(), context_.clock.get_time());
   if (own_tokens_.size() > kMaxOwnTokenCount) own_tokens_.pop_back();
 }

@@ -8,7 +8,7 @@
 #include <map>
 
 #include "core/transport/transport_context.h"
-#include "pump/summary.h"
+#include "pump/boot_set.h"
 
 namespace fieldmesh {
 
@@ -27,7 +27,7 @@ class FreshnessTracker {
   explicit FreshnessTracker(const TransportContext& context) : context_(context) {}
 
   void add_pump(NodeId pump_id);
-  void remove_pump(NodeId pump_id) { peers_.erase(pump_id); }
+  void remove_pump(NodeId pump_id);
   const PumpContact& get_contact(NodeId pump_id) const { return peers_.at(pump_id).contact; }
   std::vector<NodeId> list_pump_ids() const;
   /// Returns since when the pump has been challenged and no summary of it has arrived.
@@ -37,8 +37,12 @@ class FreshnessTracker {
   int get_pump_count() const {
     return std::max(static_cast<int>(peers_.size()) + 1, listed_pump_count_);
   }
-  /// The longest time that the answer to a challenge takes, given the pumps' rate limit.
+  /// The longest time that the answer to a challenge takes, given the rate limits of the pumps and
+  /// the links.
   Duration get_timeout() const;
+  /// True while the new summaries of many pumps keep the links busy. A missing answer is then
+  /// probably queued, and a repair would delay it further. A stolen pump counts only once.
+  bool has_backlog() const;
 
   void handle_summary(const SignedSummary& summary);
   /// Asks the pump for a new summary, if it was last heard before `time` and no challenge is open.
@@ -61,12 +65,15 @@ class FreshnessTracker {
   struct Echo {
     SummaryToken token{};
     Instant received_at{};
+    /// A BootEcho can stand for it.
+    bool is_of_boot = false;
   };
   struct Peer {
     PumpContact contact;
     /// Of its latest summary.
     std::uint32_t clock_id = 0;
     SummaryVersion version = 0;
+    int fragment_count = 0;
     Instant received_at{};
     /// An upper bound of the time by which `contact.heard_at` is early.
     std::optional<Duration> bound_error;
@@ -76,6 +83,8 @@ class FreshnessTracker {
     /// When this pump last challenged it, including by a repetition.
     std::optional<Instant> asked_at;
     std::optional<Echo> echo;
+    /// Its latest one with that summary's version, until this pump has the same set of boots.
+    std::optional<std::pair<BootEcho, SummaryVersion>> boot_echo;
     /// When its challenge arrived. The echo is repeated for a timeout from then.
     Instant answer_due_at{};
     /// The first roll call that it has not answered.
@@ -88,13 +97,20 @@ class FreshnessTracker {
   /// A later summary replaces an earlier one at the relays, so each repeats a roll call for a
   /// while.
   bool is_roll_call_open() const;
+  /// The time that one link takes for the latest summaries that have arrived after that instant.
+  Duration compute_flood_time(Instant received_after) const;
   void start_challenge(Peer& peer);
   void expect_all_pumps();
   void update_bound(Peer& peer, const Summary& summary);
+  void match_boot_echo(Peer& peer);
+  /// Ends the challenges that the peer's bound answers.
+  static void apply_bound(Peer& peer);
+  void add_echoes(Summary& summary);
   void record_challenge(Peer& peer, const SignedSummary& summary);
 
   const TransportContext& context_;
   std::map<NodeId, Peer> peers_;
+  BootSet boots_{context_.crypto};
   /// The tokens of this boot's latest summaries, with the times of their signatures.
   std::deque<std::pair<SummaryToken, Instant>> own_tokens_;
   std::uint8_t roll_call_serial_ = 0;
@@ -104,6 +120,8 @@ class FreshnessTracker {
   std::optional<Instant> roll_call_extended_at_;
   /// When the first summary of a pump last arrived.
   std::optional<Instant> discovered_at_;
+  /// Short summaries that replace long ones still wait behind those, so this never falls.
+  Instant flood_ends_at_{};
   int listed_pump_count_ = 0;
   /// A new boot needs an echo from every pump.
   bool is_roll_call_due_ = true;

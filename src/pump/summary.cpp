@@ -97,6 +97,9 @@ void write_challenge(SummaryWriter& writer, const Summary& summary) {
     writer.write_bytes(token).write_u16(
         static_cast<std::uint16_t>(std::min<std::int64_t>(hold_time / kHoldTimeUnit, UINT16_MAX)));
   }
+  const std::optional<BootEcho>& boot_echo = summary.boot_echo;
+  writer.write_u8(static_cast<std::uint8_t>(boot_echo ? boot_echo->hold_seconds.size() : 0));
+  if (boot_echo) writer.write_bytes(boot_echo->hash).write_bytes(boot_echo->hold_seconds);
 }
 
 void read_challenge(Reader& reader, Summary& summary) {
@@ -106,11 +109,14 @@ void read_challenge(Reader& reader, Summary& summary) {
   summary.echoes.resize(reader.read_u8());
   for (SummaryEcho& echo : summary.echoes)
     echo = {reader.read_array<SummaryToken>(), reader.read_u16() * kHoldTimeUnit};
+  if (const std::size_t boot_count = reader.read_u8(); boot_count > 0) {
+    summary.boot_echo = {reader.read_array<BootEcho::Hash>(), ByteVector(boot_count)};
+    for (std::uint8_t& seconds : summary.boot_echo->hold_seconds) seconds = reader.read_u8();
+  }
 }
 
 bool has_challenge_fields(const Summary& summary) {
-  return summary.roll_call_serial != 0 || !summary.challenged_ids.empty() ||
-         !summary.echoes.empty();
+  return summary.roll_call_serial != 0 || !summary.challenged_ids.empty() || summary.has_echo();
 }
 
 std::uint8_t encode_summary_flags(const Summary& summary) {

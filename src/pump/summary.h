@@ -38,6 +38,17 @@ struct SummaryEcho {
   bool operator==(const SummaryEcho&) const = default;
 };
 
+/// Answers the first roll call of every pump at once. See BootSet.
+struct BootEcho {
+  using Hash = Bytes<16>;
+
+  Hash hash{};
+  /// In the order of the pump ids: the time since the first summary of that boot arrived.
+  ByteVector hold_seconds;
+
+  bool operator==(const BootEcho&) const = default;
+};
+
 /// The first bytes of a StateDigest.
 using DigestPrefix = Bytes<2>;
 
@@ -93,7 +104,9 @@ struct Summary {
   std::uint8_t challenge_serial = 0;
   std::vector<NodeId> challenged_ids;
   std::vector<SummaryEcho> echoes;
+  std::optional<BootEcho> boot_echo;
 
+  bool has_echo() const { return !echoes.empty() || boot_echo; }
   std::array<AttachmentId, 3> list_attachments() const { return {table, table_patch, status}; }
   bool operator==(const Summary&) const = default;
 };

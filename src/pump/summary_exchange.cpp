@@ -250,7 +250,7 @@ bool SummaryExchange::has_other_devices(NodeId pump_id) {
 void SummaryExchange::complete_census(Summary& summary) {
   summary.device_hash = census_.get_hash(publisher_.get_table());
   const bool is_disputed =
-      !summary.echoes.empty() && std::ranges::any_of(peers_, [this](const auto& entry) {
+      summary.has_echo() && std::ranges::any_of(peers_, [this](const auto& entry) {
         return !entry.second.unreachable_since && has_other_devices(entry.first);
       });
   if (std::exchange(has_new_ids_, false) || is_disputed || !named_devices_.empty())
@@ -292,7 +292,9 @@ void SummaryExchange::refine_order_times() {
 void SummaryExchange::update_contacts() {
   freshness_.run_timers();
   const Instant overdue_before = get_time() - 2 * freshness_.get_timeout();
-  const bool is_state_overdue = state_changed_at_ && *state_changed_at_ < overdue_before;
+  const bool may_repair = !freshness_.has_backlog();
+  const bool is_state_overdue =
+      may_repair && state_changed_at_ && *state_changed_at_ < overdue_before;
   if (is_state_overdue) {
     state_changed_at_.reset();
     refine_order_times();
@@ -306,7 +308,8 @@ void SummaryExchange::update_contacts() {
                              std::exchange(peer.unreachable_since, contact.unreachable_since);
     if (has_changed) ++revision_;
     copy_contact(peer.report);
-    const bool is_overdue = contact.challenged_at && contact.challenged_at < overdue_before;
+    const bool is_overdue =
+        contact.challenged_at && contact.challenged_at < overdue_before && may_repair;
     const bool has_route = context_.network.get_route_cost(id) > 0;
     if (has_route ? (contact.unreachable_since ? has_changed : is_overdue)
                   : contact.unreachable_since &&
@@ -411,9 +414,11 @@ SilenceProof SummaryExchange::prove_silence(std::span<const NodeId> revoked_ids)
                   : SilenceProof{};
 }
 
-void SummaryExchange::challenge_pumps(Instant time) {
-  for (const auto& [id, peer] : peers_)
-    freshness_.challenge_pump(id, has_other_devices(id) ? kNever : time);
+void SummaryExchange::challenge_pumps(Instant time, std::span<const NodeId> pump_ids) {
+  for (const auto& [id, peer] : peers_) {
+    if (pump_ids.empty() || std::ranges::count(pump_ids, id) != 0)
+      freshness_.challenge_pump(id, has_other_devices(id) ? kNever : time);
+  }
 }
 
 }  // namespace fieldmesh

@@ -31,8 +31,8 @@ class SummaryExchange final : private OverlayListener {
   void refresh_reports();
   void refresh_status(NodeId pump_id);
   /// Asks each pump for a new summary that was last heard before `time`, or that has this pump's
-  /// state and another DeviceCensus.
-  void challenge_pumps(Instant time);
+  /// state and another DeviceCensus. Unless `pump_ids` is empty, it asks only those.
+  void challenge_pumps(Instant time, std::span<const NodeId> pump_ids = {});
   /// As fieldmesh::prove_silence(), as of the last refresh_reports().
   SilenceProof prove_silence(std::span<const NodeId> revoked_ids);
   Duration get_challenge_timeout() const { return freshness_.get_timeout(); }

@@ -3,6 +3,7 @@
 
 #include "core/base/rate_limiter.h"
 #include "core/limits.h"
+#include "pump/pump_limits.h"
 
 namespace fieldmesh {
 
@@ -38,6 +39,11 @@ inline constexpr std::size_t kMaxInlineChangeBytes = 300;
 inline constexpr Duration kControllerSilenceTime = kKeepaliveInterval * 5 / 4 + 5s;
 
 // ---- Freshness ----
+
+/// The least time that has passed on this pump's clock during `time` on another's.
+constexpr Duration subtract_clock_drift(Duration time) {
+  return time - time / (1'000'000 / kMaxClockDriftPpm);
+}
 
 /// The bounds of the wait for the answer to a challenge, which follows the costliest route.
 inline constexpr Duration kMinChallengeTimeout = 7s;

@@ -165,9 +165,26 @@ void SummaryOverlay::store_summary(SignedSummary summary, NodeId source) {
 
 void SummaryOverlay::open_direct_link(NodeId pump_id) {
   const Instant now = context_.clock.get_time();
-  const std::size_t open_count = std::ranges::count_if(
-      direct_links_, [now](const auto& entry) { return now < entry.second + kDirectLinkTime; });
-  if (open_count < kMaxDirectLinkCount) direct_links_.try_emplace(pump_id, now);
+  if (direct_links_.contains(pump_id)) return;
+  const std::vector<NodeId> ids = list_direct_links();
+  if (ids.size() >= kMaxDirectLinkCount) {
+    const NodeId oldest_id =
+        std::ranges::min(ids, {}, [this](NodeId id) { return direct_links_.at(id); });
+    if (now < direct_links_.at(oldest_id) + kDirectLinkTime) return;
+    direct_links_.erase(oldest_id);
+  }
+  direct_links_[pump_id] = now;
+}
+
+std::vector<NodeId> SummaryOverlay::list_direct_links() const {
+  std::vector<NodeId> ids;
+  for (const auto& [id, opened_at] : direct_links_) {
+    // A link that works has made up for something, so it stays.
+    if (context_.clock.get_time() < opened_at + kDirectLinkTime ||
+        (links_.contains(id) && links_.at(id).is_alive()))
+      ids.push_back(id);
+  }
+  return ids;
 }
 
 void SummaryOverlay::handle_state_change() {
@@ -221,10 +238,7 @@ std::set<NodeId> SummaryOverlay::choose_links() {
 
   std::erase_if(direct_links_,
                 [now](const auto& entry) { return now >= entry.second + kDirectLinkInterval; });
-  for (const auto& [id, opened_at] : direct_links_) {
-    // A link that works has made up for something, so it stays.
-    if (now >= opened_at + kDirectLinkTime && !(links_.contains(id) && links_.at(id).is_alive()))
-      continue;
+  for (const NodeId id : list_direct_links()) {
     context_.network.require_route(id);
     ids.insert(id);
   }

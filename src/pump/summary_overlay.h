@@ -34,7 +34,8 @@ class SummaryOverlay {
 
   void handle_segment(NodeId origin, ByteView segment);
   void publish_summary(SignedSummary summary) { store_summary(std::move(summary), kNoNode); }
-  /// Links to `pump_id` for a while, in case several other pumps withhold its summaries.
+  /// Links to `pump_id` for a while, in case several other pumps withhold its summaries. It may
+  /// replace the oldest such link.
   void open_direct_link(NodeId pump_id);
   /// A new state often means that a partition has healed.
   void handle_state_change();
@@ -61,6 +62,8 @@ class SummaryOverlay {
   /// Removes the subscription if no link offers the summaries of `pump_id`.
   void choose_source(NodeId pump_id);
   void choose_sources();
+  /// Returns those that are being tried, or that work.
+  std::vector<NodeId> list_direct_links() const;
   std::set<NodeId> choose_links();
   void maintain_links();
 

@@ -22,14 +22,13 @@ TEST(ManyPumpsHeavyTest, BeaconsOfAColdStartDoNotJamTheControlChannel) {
 }
 
 /// Runs `mesh` from `start` to `end`, and returns the frames per second and node.
-double measure_frame_rate(FaultMesh& mesh, const Scenario& scenario, ScenarioTime start,
-                          ScenarioTime end) {
+double measure_frame_rate(FaultMesh& mesh, ScenarioTime start, ScenarioTime end) {
   mesh.simulation.run_until(start);
   const auto frame_count = std::make_shared<double>();
   mesh.add_frame_tap([frame_count](NodeId /*sender*/, const Frame& /*frame*/) { ++*frame_count; });
   mesh.simulation.run_until(end);
   return *frame_count / std::chrono::duration<double>(end - start).count() /
-         static_cast<double>(scenario.field.nodes.size());
+         mesh.run->get_field().get_node_count();
 }
 
 /// A grid of 10 columns whose first `pump_count` nodes in a checkerboard are pumps.
@@ -52,7 +51,30 @@ TEST(ManyPumpsHeavyTest, RoutesToMoreFailedPumpsThanFitInATableEnd) {
   scenario.duration = 300s;
   scenario.add_event(1s, Action::kKill, pump_ids);
   FaultMesh mesh(scenario);
-  EXPECT_LT(measure_frame_rate(mesh, scenario, 240s, 300s), 20);
+  EXPECT_LT(measure_frame_rate(mesh, 240s, 300s), 20);
+  mesh.expect_no_violation();
+}
+
+TEST(ManyPumpsHeavyTest, SummariesEndAfterAPowerCutOfEveryPumpOnTheSlowRadio) {
+  FaultMesh mesh(R"(
+    seed = 1
+    warmup_s = 120
+    duration_s = 300
+    drain_s = 0
+    field = { node_count = 60, pump_count = 28, width_m = 950, height_m = 950 }
+    radio = { profile = "oqpsk-250k", loss = 0.1 }
+    traffic = { reading_interval_s = 30, commands_per_s = 0.1 }
+    [[event]]
+    at_s = 30
+    action = "kill"
+    nodes = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24]
+    [[event]]
+    at_s = 50
+    action = "restart"
+    nodes = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24]
+  )");
+  const double undisturbed_rate = measure_frame_rate(mesh, 0s, 30s);
+  EXPECT_LT(measure_frame_rate(mesh, 240s, 300s), 1.5 * undisturbed_rate);
   mesh.expect_no_violation();
 }
 

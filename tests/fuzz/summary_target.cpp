@@ -47,7 +47,8 @@ Seeds generate_summary_seeds() {
   const Summary summary{.evidence = OrderEvidence{.silent_pumps = {{NodeId{2}, 70}}},
                         .table_changes = changes,
                         .missing_devices = {{NodeId{5}}},
-                        .echoes = {{}}};
+                        .echoes = {{}},
+                        .boot_echo = BootEcho{{}, {1, 2}}};
   Seeds seeds;
   seeds.add_bytes(changes);
   seeds.add_bytes(sign_summary(DeviceSigner(PrivateKey{}), summary).bytes);

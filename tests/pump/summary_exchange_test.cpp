@@ -112,6 +112,34 @@ TEST_P(LargeOverlayTest, DelayedSummariesCauseNoChallenges) {
   EXPECT_LE(count_segments(SegmentType::kSummaryFragment), 4 * 24U);
 }
 
+TEST_P(LargeOverlayTest, OneShortEchoAnswersTheRollCallsOfAColdStart) {
+  constexpr std::uint32_t kPumpCount = 64;
+  create_pumps(kPumpCount, 1);
+  std::size_t max_fragment_count = 0;
+  environment.path.settings.drop_filter = [&](const Datagram& datagram) {
+    if (!datagram.has_type(SegmentType::kSummaryFragment)) return false;
+    const ByteView bytes = datagram.bytes;
+    const auto message = parse_link_message(bytes.first(bytes.size() - kTagBytes));
+    max_fragment_count = std::max<std::size_t>(
+        max_fragment_count, std::get<SummaryFragment>(message.value().body).count);
+    return false;
+  };
+  run_for(60s);
+  EXPECT_LE(max_fragment_count, 2U);
+  for (std::uint32_t id = 2; id <= kPumpCount; ++id)
+    EXPECT_TRUE(get_pump(1).get_report(NodeId{id}).heard_at) << id;
+}
+
+TEST_P(LargeOverlayTest, ChallengeOfOnePumpIsAnsweredByNoOther) {
+  create_pumps(24, 1);
+  run_for(150s);
+  const Instant asked_at = environment.now;
+  get_pump(1).exchange->challenge_pumps(asked_at, std::array{NodeId{20}});
+  run_for(10s);
+  for (std::uint32_t id = 2; id <= 24; ++id)
+    EXPECT_EQ(get_pump(1).get_report(NodeId{id}).heard_at >= asked_at, id == 20) << id;
+}
+
 TEST_P(LargeOverlayTest, UnacknowledgedSummariesStopAtTheWindow) {
   constexpr std::uint32_t kPumpCount = 48;
   create_pumps(kPumpCount, 1);
