@@ -184,13 +184,19 @@ class Inbox:
         self._position: JsonObject = {}
 
     def log_new_messages(self, node: NodeConnection) -> None:
+        position = dict(self._position)
+        # Only another boot's cursor needs its boot, with which a lost message is an error.
+        if position.get("boot") == node.boot:
+            del position["boot"]
         try:
-            page = node.call_method("inbox", limit=INBOX_PAGE_SIZE, **self._position)
+            page = node.call_method("inbox", limit=INBOX_PAGE_SIZE, **position)
         except RequestError as error:
             logging.warning("cannot read the inbox: %s", error)
             self._position = {}
             return
         for item in page["items"]:
+            if item.get("skipped_count"):
+                logging.warning("the inbox has lost %d messages", item["skipped_count"])
             if item["kind"] == "application":
                 logging.info("message %s: %r", item["message_id"], bytes.fromhex(item["payload"]))
         self._position = {"after": page["cursor"], "boot": node.boot}

@@ -127,3 +127,20 @@ def test_messages_do_not_fill_the_inbox(local_mesh, run_on_node, device):
     message_ids = [pump.send_message(b"x" * 200, RELAY) for _ in range(200)]
     assert pump.await_message(message_ids[-1], RELAY) == "acknowledged"
     open_valve(run_on_node, device, "20m")
+
+
+def test_inbox_is_read_past_a_lost_message(local_mesh, device):
+    pump = local_mesh.connect_client(PUMP)
+
+    def deliver_messages(count):
+        message_ids = [pump.send_message(b"%200d" % index, RELAY) for index in range(count)]
+        assert pump.await_message(message_ids[-1], RELAY) == "acknowledged"
+
+    deliver_messages(500)
+    device.process.terminate()
+    device.process.wait(TIMEOUT_S)
+    # The segment is beyond the first page of a reader that starts again.
+    path = local_mesh.get_data_directory(RELAY) / "inbox/304.json"
+    path.write_text(path.read_text().replace("202020", "202021", 1))
+    local_mesh.start_process(*device.process.args, stderr=subprocess.DEVNULL)
+    deliver_messages(200)
