@@ -6,8 +6,8 @@
 
 **Cause.** Each transaction ran the deferred script two or three times.
 
-**Fix.** After an attempt of over 0.5 s, transactions fail at once for ten times as long.
+**Fix.** After an attempt of over 0.5 s, transactions fail at once for 50 times as long, or for twice as long if 2 MiB have been freed.
 
-**Cost.** The migration completes up to that much later once there is space. Each attempt still blocks the node.
+**Cost.** Each attempt still blocks the node, and `prune` makes one for each 50 messages.
 
 **Test.** `DeferredScriptTest`.

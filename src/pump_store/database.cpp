@@ -137,8 +137,8 @@ void Database::execute_script(const std::string& sql) {
 
 void Database::run_transaction(const std::function<void()>& write_rows) {
   const auto start_time = std::chrono::steady_clock::now();
-  if (!deferred_script_.empty() && start_time < script_retry_at_)
-    std::rethrow_exception(script_error_);
+  if (!deferred_script_.empty() && script_failure_ && !is_script_retry_due(*script_failure_))
+    std::rethrow_exception(script_failure_->error);
   try {
     try {
       attempt_transaction(write_rows);
@@ -152,16 +152,29 @@ void Database::run_transaction(const std::function<void()>& write_rows) {
     apply_deferred_script();
     const auto end_time = std::chrono::steady_clock::now();
     if (end_time - start_time > kMaxPromptScriptDuration) {
-      script_retry_at_ = end_time + 10 * (end_time - start_time);
-      script_error_ = std::current_exception();
+      script_failure_ = {std::current_exception(), end_time, end_time - start_time,
+                         measure_available_bytes()};
     }
     throw;
   }
 }
 
+std::uintmax_t Database::measure_available_bytes() const {
+  std::error_code error;
+  const auto space = std::filesystem::space(sqlite3_db_filename(get_handle(), "main"), error);
+  return error ? 0 : space.available;
+}
+
+bool Database::is_script_retry_due(const ScriptFailure& failure) const {
+  const bool has_more_space =
+      measure_available_bytes() > failure.available_bytes + kReservedLogBytes;
+  return std::chrono::steady_clock::now() >
+         failure.ended_at + (has_more_space ? 2 : 50) * failure.duration;
+}
+
 void Database::commit_or_defer_script(std::string sql) {
   deferred_script_ = std::move(sql);
-  script_retry_at_ = {};
+  script_failure_.reset();
   execute_script("PRAGMA cache_spill = OFF");  // The changed pages may have to stay in memory.
   try {
     run_transaction([] {});

@@ -121,7 +121,7 @@ class Database {
 
   /// Commits `sql` in one transaction. If the disk refuses that, only this connection sees its
   /// effect, until the next successful run_transaction() commits it too. Each attempt
-  /// runs the script again, so after a slow one, transactions fail at once for ten times as long.
+  /// runs the script again, so after a slow one, transactions fail at once; see ScriptFailure.
   void commit_or_defer_script(std::string sql);
 
   /// As run_transaction(), but `write_rows` does not see the effect of a deferred script. It can so
@@ -153,6 +153,17 @@ class Database {
  private:
   using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
 
+  /// A slow attempt to commit the deferred script.
+  struct ScriptFailure {
+    std::exception_ptr error;
+    std::chrono::steady_clock::time_point ended_at;
+    std::chrono::steady_clock::duration duration;
+    std::uintmax_t available_bytes = 0;
+  };
+
+  std::uintmax_t measure_available_bytes() const;
+  /// The node must serve its radio for most of the time, but soon use space that has been freed.
+  bool is_script_retry_due(const ScriptFailure& failure) const;
   sqlite3_stmt* prepare_statement(std::string_view sql) const;
   void apply_deferred_script();
   void revoke_failed_commit();
@@ -161,8 +172,7 @@ class Database {
 
   std::shared_ptr<DatabaseFiles> files_;  // Declared first, because it must outlive connection_.
   std::string deferred_script_;
-  std::chrono::steady_clock::time_point script_retry_at_;
-  std::exception_ptr script_error_;
+  std::optional<ScriptFailure> script_failure_;
   std::size_t uncertain_commit_count_ = 0;
   mutable std::optional<std::string> damage_;
   mutable std::set<std::string> verified_tables_;

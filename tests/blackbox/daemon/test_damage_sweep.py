@@ -196,7 +196,7 @@ def check_station(station):
     )
     greeting = json.loads(process.stdout.readline())
     if "url" not in greeting:
-        assert process.wait() in (1, 2) and ".token" in greeting["error"]["message"]
+        assert process.wait() in (1, 2) and ".token" in greeting["error"]
         return
     station.url = greeting["url"]
     for path in ("status", "controllers", "programs", "readings", "gaps", "irrigation"):
