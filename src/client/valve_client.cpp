@@ -361,7 +361,7 @@ Reply<Json> ValveClient::select_valves(const ValveGroup& group, bool is_open) {
         remaining[foreign->second].controllers.insert(id);
       }
     }
-    if (site->is_retired && revoked_ids_.contains(site->id)) continue;
+    if (is_retired(*site)) continue;
     const bool is_own = own_ids.contains(site->id);
     if (is_own) members[site->id] = {{"controller", site->id}, {"site", site->name}};
     const auto foreign = foreign_ids.extract(site->id);
@@ -386,6 +386,14 @@ Reply<Json> ValveClient::select_valves(const ValveGroup& group, bool is_open) {
                                   contains_pump(sites_, pump_id_));
   for (auto& [id, member] : members) result["valves"].push_back(std::move(member));
   return result;
+}
+
+Reply<std::set<NodeId>> ValveClient::list_openable_ids() {
+  FIELDMESH_TRY_ASSIGN(std::set<NodeId> ids, list_own_controllers(/*has_standby_ids=*/false));
+  for (const Site& site : sites_) {
+    if (is_retired(site)) ids.erase(site.id);
+  }
+  return ids;
 }
 
 std::set<NodeId> ValveClient::find_unlisted_ids(std::set<NodeId> ids,

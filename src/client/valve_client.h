@@ -44,7 +44,18 @@ class ValveClient {
   /// replaced devices are members until they are revoked, because they may still drive its valve.
   Reply<Json> select_valves(const ValveGroup& group, bool is_open);
 
+  /// Returns the ids that select_valves() gives an open, if their site is in its group.
+  Reply<std::set<NodeId>> list_openable_ids();
+  /// True if the last selection has found that an order assigns `site` to another pump than the
+  /// site list does, which is this one.
+  bool is_moved_away(const Site& site) const {
+    return site.pump_id == pump_id_ && find_pump(site) != pump_id_;
+  }
+
  private:
+  bool is_retired(const Site& site) const {
+    return site.is_retired && revoked_ids_.contains(site.id);
+  }
   /// Returns the group's `version_token`, or null if the node has none.
   Reply<Json> read_group_token();
   /// Returns the part of a group's `request` that is the same for each of this pump's valves.

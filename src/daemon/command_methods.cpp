@@ -52,6 +52,7 @@ std::optional<Json> CommandMethods::execute_method(const std::string& method, Re
   if (method == "valve_status") return get_valve_status(request);
   if (method == "open_valves") return open_limit_.describe_usage(request);
   if (method == "version_token") return read_version_token(request);
+  if (method == "program_snapshot") return take_program_snapshot(request);
   if (method == "request_status") return check_request_id(request);
   return std::nullopt;
 }
@@ -106,6 +107,7 @@ Json CommandMethods::send_valve_command(Request& request, ValveCommand command,
   const CommandOrigin origin = take_command_origin(request);
   OpenOrigin open_origin;
   take_valve_condition(request, command, open_origin);
+  take_run_fields(request, command.action, open_origin);
   const bool is_close = command.action == ValveAction::kClose;
   const auto max_open_count =
       is_close ? std::nullopt : request.take_optional<std::uint64_t>("max_open");
@@ -188,7 +190,7 @@ void CommandMethods::store_restore_closes() {
   node_.commit_commands();  // A staged open replaces its controller's close.
   for (const NodeId id : std::exchange(unstored_close_ids_, {})) {
     // A close is sent even if it cannot be stored, and a revoked controller needs none.
-    if (!node_.stage_valve_command(id, kCloseCommand)) continue;
+    if (!node_.stage_valve_command(id, kCloseCommand, {}, {.is_automatic = true})) continue;
     store_.get_disk_loss_log().report_closed_valve(id);
     node_.get_staged_commands().await_commit([this, id](bool is_stored) {
       if (!is_stored) unstored_close_ids_.insert(id);
@@ -281,6 +283,32 @@ Json CommandMethods::encode_valve(NodeId controller, std::optional<MessageId> id
 Json CommandMethods::read_version_token(const Request& request) const {
   request.reject_unknown_fields();
   return {{"version_token", format_valve_token(node_.make_valve_token())}};
+}
+
+Json CommandMethods::take_program_snapshot(const Request& request) {
+  request.reject_unknown_fields();
+  node_
+      .commit_commands();  // The store then has each command that the token does not guard against.
+  program_token_ = node_.make_valve_token();
+  const Duration uptime = program_token_.read_at.time_since_epoch();
+  return {{"version_token", format_valve_token(program_token_)},
+          {"has_lost_events", store_.has_lost_valve_events()},
+          {"boot_stream", program_token_.boot_stream},
+          {"uptime_ms", std::chrono::floor<std::chrono::milliseconds>(uptime).count()}};
+}
+
+void CommandMethods::take_run_fields(Request& request, ValveAction action,
+                                     OpenOrigin& origin) const {
+  const auto elapsed_ms = request.take_optional<std::uint64_t>("run_elapsed_ms");
+  origin.is_automatic = elapsed_ms.has_value();
+  if (!elapsed_ms || action == ValveAction::kClose) return;
+  // An open that a later snapshot has overtaken is unknown to the decisions made from that one.
+  if (!origin.token || origin.token->read_at != program_token_.read_at) {
+    throw RequestFailure(client::kVersionConflict,
+                         "run_elapsed_ms requires the version_token of the last program_snapshot");
+  }
+  origin.run_start = origin.token->read_at -
+                     std::chrono::milliseconds(std::min<std::uint64_t>(*elapsed_ms, UINT32_MAX));
 }
 
 Json CommandMethods::check_request_id(Request& request) {

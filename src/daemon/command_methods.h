@@ -50,6 +50,9 @@ class CommandMethods {
   Json cancel_valve_commands(Request& request);
   Json get_valve_status(Request& request) const;
   Json read_version_token(const Request& request) const;
+  Json take_program_snapshot(const Request& request);
+  /// Takes `run_elapsed_ms`, which marks a command of a program's run.
+  void take_run_fields(Request& request, ValveAction action, OpenOrigin& origin) const;
   Json check_request_id(Request& request);
 
   Retry find_retry(const std::string& request_id);
@@ -70,6 +73,8 @@ class CommandMethods {
   OpenValveLimit open_limit_;
   /// The disk has refused the restore's close for these, and no stored open has replaced it.
   std::set<NodeId> unstored_close_ids_;
+  /// The token of the last take_program_snapshot().
+  ValveToken program_token_;
   SteadyTime close_retry_at_;
   unsigned close_attempt_count_ = 0;
 };

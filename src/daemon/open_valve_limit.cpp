@@ -15,15 +15,33 @@ constexpr int kClockDriftDivisor = 5000;
 /// More than a controller's queue and its unknown commands hold together.
 constexpr std::size_t kMaxScannedCount = 4096;
 
+/// Returns a lower bound of the age of each controller's last open, if that is of this host's boot.
+std::map<NodeId, Duration> find_open_ages(const std::vector<ValveEvent>& events,
+                                          const HostClocks& clocks) {
+  std::map<NodeId, Duration> ages;
+  for (const auto& [controller, kind, time] : events) {
+    const bool is_open =
+        kind == ValveEventKind::kOperatorOpen || kind == ValveEventKind::kProgramOpen;
+    if (!is_open || time.boot_id != clocks.boot_id) continue;
+    Duration& age = ages.try_emplace(controller, Duration::max()).first->second;
+    age = std::min<Duration>(age, clocks.uptime - time.uptime);
+  }
+  return ages;
+}
+
 }  // namespace
 
 void OpenValveLimit::check_open(NodeId controller, std::optional<std::uint64_t> request_max_count) {
-  if (!max_count_ && !request_max_count) return;
+  if (max_count_ || request_max_count) load_stored_opens();
+  if (const auto entry = deadlines_.find(controller); entry != deadlines_.end()) {
+    const bool is_staged =
+        node_.get_staged_commands().count_commands(controller, MessageKind::kValve) > 0;
+    if (is_staged || !has_closed(controller, entry->second)) return;
+    deadlines_.erase(entry);
+  }
   const std::size_t max_count =
       std::min<std::size_t>(max_count_.value_or(SIZE_MAX), request_max_count.value_or(SIZE_MAX));
-  load_stored_opens();
-  const auto count_others = [&] { return deadlines_.size() - deadlines_.count(controller); };
-  const auto has_capacity = [&] { return count_others() < max_count; };
+  const auto has_capacity = [&] { return deadlines_.size() < max_count; };
   if (!has_capacity() && std::chrono::steady_clock::now() >= next_release_time_)
     release_closed_valves();
   if (has_capacity()) return;
@@ -32,13 +50,13 @@ void OpenValveLimit::check_open(NodeId controller, std::optional<std::uint64_t> 
       fmt::format("the limit is {} open valve(s), and {} other(s) are open or not confirmed as "
                   "closed; {} must be confirmed as closed first, and that of a silent controller "
                   "counts until its open's expiry and duration have passed, even after a close",
-                  max_count, count_others(), count_others() + 1 - max_count));
+                  max_count, deadlines_.size(), deadlines_.size() + 1 - max_count));
 }
 
 void OpenValveLimit::record_open(NodeId controller, Duration lifetime) {
-  auto& deadline = deadlines_[controller];
-  deadline = std::max(deadline,
-                      std::chrono::steady_clock::now() + lifetime + lifetime / kClockDriftDivisor);
+  auto& [any_open, last_open] = deadlines_[controller];
+  last_open = std::chrono::steady_clock::now() + lifetime + lifetime / kClockDriftDivisor;
+  any_open = std::max(any_open, last_open);
 }
 
 client::Json OpenValveLimit::describe_usage(const client::Request& request) {
@@ -51,27 +69,30 @@ client::Json OpenValveLimit::describe_usage(const client::Request& request) {
 
 void OpenValveLimit::load_stored_opens() {
   if (has_loaded_opens_) return;
-  const WallTime now = get_system_time();
+  const HostClocks clocks = read_host_clocks(get_system_time());
+  node_.commit_commands();  // The store must show every accepted open.
+  std::map<NodeId, Duration> ages;
+  try_store_access([&] { ages = find_open_ages(store_.load_valve_events(), clocks); });
   try {
     for (const ControllerStatus& controller : node_.list_controllers()) {
       if (is_confirmed_closed(controller.id)) continue;
+      const auto known_age = ages.find(controller.id);
+      std::vector<Duration> remaining_times;
       // An unknown command does not end an earlier opening, so the scan goes past it.
       for (const Command& command : store_.list_valve_commands(controller.id, kMaxScannedCount)) {
         const ValveCommandStatus status = make_valve_status(command);
-        if (is_without_effect(status.state)) continue;
-        const bool is_applied = status.state == ValveCommandState::kApplied;
-        if (status.command.action == ValveAction::kOpen) {
-          const auto age = std::max(now - status.created_at, {});
-          const auto lifetime = status.command.expiry + status.command.duration;
-          // An opening that the controller reports counts even if the wall clock is ahead.
-          const ValveState state = node_.get_valve_state(controller.id);
-          if (age < lifetime)
-            record_open(controller.id, lifetime - age);
-          else if (state.position == ValvePosition::kOpen)
-            record_open(controller.id, lifetime);
+        if (status.command.action == ValveAction::kOpen && !is_without_effect(status.state) &&
+            !is_end_of_opening(status.outcome)) {
+          // The wall clock may be ahead, so it can only lower the age.
+          const Duration age =
+              known_age != ages.end()
+                  ? known_age->second
+                  : std::clamp(clocks.wall_time - status.created_at, 0ms, clocks.uptime);
+          remaining_times.push_back(status.command.expiry + status.command.duration - age);
         }
-        if (is_applied) break;
+        if (status.state == ValveCommandState::kApplied) break;
       }
+      if (!remaining_times.empty()) record_open(controller.id, std::ranges::max(remaining_times));
     }
   } catch (const StoreError& error) {
     throw client::RequestFailure(client::kStorageFailure, error.what());
@@ -81,13 +102,23 @@ void OpenValveLimit::load_stored_opens() {
 
 void OpenValveLimit::release_closed_valves() {
   node_.commit_commands();  // The store must show every accepted open.
-  const auto now = std::chrono::steady_clock::now();
-  std::erase_if(deadlines_, [&](const auto& entry) {
-    bool is_closed = now >= entry.second;
-    if (!is_closed) try_store_access([&] { is_closed = is_confirmed_closed(entry.first); });
-    return is_closed;
-  });
+  std::erase_if(deadlines_,
+                [this](const auto& entry) { return has_closed(entry.first, entry.second); });
   next_release_time_ = std::chrono::steady_clock::now() + kMinReleaseInterval;
+}
+
+bool OpenValveLimit::has_closed(NodeId controller, const Deadlines& deadlines) const {
+  const auto now = std::chrono::steady_clock::now();
+  if (now >= deadlines.any_open) return true;
+  bool is_closed = false;
+  try_store_access([&] {
+    is_closed = is_confirmed_closed(controller);
+    if (is_closed || now < deadlines.last_open) return;
+    const std::vector<Command> newest = store_.list_valve_commands(controller, 1);
+    is_closed =
+        !newest.empty() && make_valve_status(newest[0]).state == ValveCommandState::kApplied;
+  });
+  return is_closed;
 }
 
 bool OpenValveLimit::is_confirmed_closed(NodeId controller) const {

@@ -11,10 +11,16 @@ namespace {
 /// Each controller that the pump has heard can queue this many commands of each kind, even if those
 /// for dead controllers have reached kMaxQueuedCommandCount.
 constexpr std::size_t kReservedCommandCount = 8;
+/// A pump that hears no controller for this long may have lost them to its standbys.
+constexpr Duration kMinFailoverSilence = 45s;
 
 bool is_close_command(const Command& command) {
   return command.kind == MessageKind::kValve &&
          make_valve_status(command).command.action == ValveAction::kClose;
+}
+
+bool has_standby_role(const PumpSession& session) {
+  return session.get_record() && session.get_record()->has_standby_role;
 }
 
 }  // namespace
@@ -84,12 +90,20 @@ tl::expected<MessageId, SendError> CommandDispatcher::stage_valve_command(
   // A failed commit may have reached the disk, so no id is used twice.
   SequenceNumber& sequence = destinations_[destination].next_valve_sequence;
   const MessageId id{context_.get_valve_stream(), std::exchange(sequence, sequence + 1)};
+  if (const auto since = origin.no_other_pump_since; since && !origin.run_start) {
+    // The bound prevents an overflow.
+    const auto age = std::clamp<WallTime::duration>(context_.wall_clock.get_wall_time() - *since,
+                                                    {}, std::chrono::years{100});
+    origin.run_start = context_.clock.get_time() - age;
+  }
   stage_command({.destination = destination,
                  .id = id,
                  .kind = MessageKind::kValve,
                  .payload = encode_valve_command(command),
                  .wait_time = origin.wait_time,
-                 .no_other_pump_since = origin.no_other_pump_since},
+                 .no_other_pump_since = origin.no_other_pump_since,
+                 .run_start = origin.run_start,
+                 .is_automatic = origin.is_automatic},
                 request_id);
   return id;
 }
@@ -136,12 +150,14 @@ tl::expected<void, SendError> CommandDispatcher::stage_valve_cancel(NodeId desti
   commit_valve_requests(destination);
   const PumpSession* session = find_session(destination);
   const auto plan =
-      session ? session->get_valve().get_sender().plan_cancel(id) : ValveSender::CancelPlan{};
+      session ? session->get_valve().get_sender().plan_cancel(id, has_standby_role(*session))
+              : ValveSender::CancelPlan{};
   if (plan.needs_close) {
     if (const auto close_id = stage_valve_command(destination, kCloseCommand); !close_id)
       return tl::unexpected(close_id.error());
   }
-  staged_.add_cancel({{destination, std::string(request_id)}, id}, plan.cancelled_commands);
+  staged_.add_cancel({{destination, std::string(request_id), !id || plan.covers_run_open}, id},
+                     plan.cancelled_commands);
   return {};
 }
 
@@ -201,7 +217,8 @@ bool CommandDispatcher::commit_commands() {
     if (!cancel.command_id) destinations_[destination].valve_command_count = ++valve_command_count_;
     PumpSession* session = find_session(destination);
     if (!session) continue;
-    session->get_valve().get_sender().cancel_commands(cancel.command_id);
+    session->get_valve().get_sender().cancel_commands(cancel.command_id,
+                                                      has_standby_role(*session));
     schedule_session(destination);
   }
   bool has_failed_message = false;
@@ -223,12 +240,26 @@ bool CommandDispatcher::commit_commands() {
 }
 
 void CommandDispatcher::prepare_contact(NodeId controller) {
+  const Instant now = context_.clock.get_time();
+  if (now - contact_at_ >= kMinFailoverSilence && std::exchange(is_heard_, false)) {
+    for (auto& [id, session] : sessions_) session.get_valve().get_movements().record_absence();
+  }
   if (staged_.has_cancel(controller)) commit_commands();  // Its plan requires an unchanged queue.
 }
 
 void CommandDispatcher::handle_contact(PumpSession& session) {
   const NodeId controller = session.get_controller_id();
   session.get_valve().handle_contact();
+  contact_at_ = context_.clock.get_time();
+  is_heard_ = true;
+  if (writes_.has_found_loss() && !std::exchange(has_handled_loss_, true)) {
+    commit_commands();  // The plan of a staged cancel requires an unchanged queue.
+    for (auto& [id, other] : sessions_) {
+      other.get_valve().get_sender().record_foreign_movement(Instant{},
+                                                             ValveOutcome::kPrecedesOtherPump);
+      schedule_session(id);
+    }
+  }
   if (session.get_sender().take_stream_closure()) {
     commit_commands();
     context_.start_stream();
@@ -236,7 +267,7 @@ void CommandDispatcher::handle_contact(PumpSession& session) {
   // A staged open would replace the close, which must not withdraw it.
   if (session.get_valve().take_owed_close() &&
       staged_.count_commands(controller, MessageKind::kValve) == 0) {
-    std::ignore = stage_valve_command(controller, kCloseCommand);
+    std::ignore = stage_valve_command(controller, kCloseCommand, {}, {.is_automatic = true});
   }
   schedule_session(controller);
 }

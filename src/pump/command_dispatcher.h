@@ -22,15 +22,21 @@ struct ValveToken {
   Instant read_at{};
 };
 
-/// What a client knows about the time before its open reached the pump.
+/// Who has issued a valve command, and what it knows about the time before its open reached the
+/// pump.
 struct OpenOrigin {
   /// How long before the acceptance it has issued the open.
   Duration wait_time{};
   /// The open runs only if nothing has happened to the valve since this token.
   std::optional<ValveToken> token;
-  /// The open runs only if no other pump has moved the valve since then, in any boot of the
-  /// controller.
+  /// The open runs only if no other pump or fail-safe has moved the valve since then, in any boot
+  /// of the controller.
   std::optional<WallTime> no_other_pump_since;
+  /// The same on the boot clock, for the movements that this boot of the pump learns of. The client
+  /// reads the earlier ones from the store, after `token`.
+  std::optional<Instant> run_start;
+  /// See Command::is_automatic.
+  bool is_automatic = false;
 };
 
 /// What a pump may send to a controller at present.
@@ -129,6 +135,11 @@ class CommandDispatcher {
   Schedule schedule_;
   std::size_t queued_count_ = 0;
   std::uint64_t valve_command_count_ = 0;
+  /// When handle_contact() was last called.
+  Instant contact_at_{};
+  /// False once the sessions know of the silence since `contact_at_`.
+  bool is_heard_ = false;
+  bool has_handled_loss_ = false;
 };
 
 }  // namespace fieldmesh

@@ -8,9 +8,10 @@
 namespace fieldmesh {
 namespace {
 
-/// The migration of a database converts the earlier ones.
-constexpr std::uint8_t kVersion = 8;
-constexpr std::size_t kMaxRecordBytes = 384;
+constexpr std::uint8_t kVersion = 9;
+/// It has no movement count. The migration of a database converts the earlier ones.
+constexpr std::uint8_t kUncountedVersion = 8;
+constexpr std::size_t kMaxRecordBytes = 394;
 
 }  // namespace
 
@@ -35,7 +36,10 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
       .write_u64(record.other_pump_command_at.time_since_epoch().count())
       .write_u64(record.disk_lost_at.time_since_epoch().count())
       .write_u8(pack_flags({record.has_session, record.is_valve_in_doubt, record.is_doubt_from_boot,
-                            record.is_secondary, record.is_standby, record.has_standby_role}));
+                            record.is_secondary, record.is_standby, record.has_standby_role,
+                            record.has_lost_movements, record.has_unobserved_restart}))
+      .write_u16(record.valve_movement_count)
+      .write_u64(to_underlying(record.verified_boot_stream));
   record.clones.write_state(bytes);
   return {id, {bytes.begin(), bytes.end()}};
 }
@@ -61,9 +65,14 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
       .disk_lost_at = WallTime{WallTime::duration{reader.read_u64()}}};
   unpack_flags(reader.read_u8(),
                {&record.has_session, &record.is_valve_in_doubt, &record.is_doubt_from_boot,
-                &record.is_secondary, &record.is_standby, &record.has_standby_role});
+                &record.is_secondary, &record.is_standby, &record.has_standby_role,
+                &record.has_lost_movements, &record.has_unobserved_restart});
+  if (version == kVersion) {
+    record.valve_movement_count = reader.read_u16();
+    record.verified_boot_stream = StreamId{reader.read_u64()};
+  }
   record.clones.read_state(reader);
-  if (version != kVersion || !reader.is_complete()) {
+  if ((version != kVersion && version != kUncountedVersion) || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +
                              std::to_string(to_underlying(row.id)) +
                              " is malformed or has an unsupported version");

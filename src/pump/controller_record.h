@@ -43,10 +43,19 @@ struct ControllerRecord {
   bool is_valve_in_doubt = false;
   /// The only cause of `is_valve_in_doubt` is a boot of the pump, which may have been a rollback.
   bool is_doubt_from_boot = false;
-  /// When another pump last moved the valve, at the latest, as far as this pump has learned.
+  /// The last ValveStatus::movement_count.
+  std::uint16_t valve_movement_count = 0;
+  /// The last PumpContext::boot_stream in which that count was current, and the controller knew of
+  /// no acknowledgement that this disk lacks.
+  StreamId verified_boot_stream{};
+  /// Since that count, the controller's disk has been replaced or rolled back.
+  bool has_lost_movements = false;
+  /// Since that count, the controller has restarted while another pump may have served it. A
+  /// rollback of its disk to an image from that time leaves no trace.
+  bool has_unobserved_restart = false;
+  /// When something other than this disk's commands last moved the valve, at the latest.
   WallTime other_pump_command_at{};
-  /// When this pump last found the controller's disk empty. Other pumps' earlier commands are
-  /// unknown, because their reports were on that disk.
+  /// When the controller last started with a disk that may lack movements of its valve.
   WallTime disk_lost_at{};
 
   /// No status has arrived in this session, so it may be a SecondarySession.

@@ -24,6 +24,17 @@ void GroupCommit::stage_range(const ReadingRange& range) {
   schedule_commit();
 }
 
+void GroupCommit::stage_message_loss(NodeId source) {
+  batch_.refilling_ids.insert(source);
+  has_found_loss_ = true;
+}
+
+void GroupCommit::stage_foreign_movement(NodeId controller, Instant time) {
+  Instant& staged = foreign_movement_times_.try_emplace(controller, time).first->second;
+  staged = std::max(staged, time);
+  schedule_commit();
+}
+
 void GroupCommit::stage_assigned_ids(const std::set<NodeId>& ids) {
   batch_.assigned_ids = ids;
   schedule_commit();
@@ -79,15 +90,12 @@ void GroupCommit::stage_valve_report(const InboxMessage& message) {
   const auto report = parse_valve_report(message.payload);
   // A disk proves only what has happened.
   if (!report || !report->is_applied()) return;
-  WallTime logged_at = wall_clock_.get_wall_time();
-  if (const auto sent_at = to_wall_time(message.sent_at); sent_at && message.sent_error.count() > 0)
-    logged_at = std::min<WallTime>(logged_at, *sent_at + message.sent_error);
-  valve_reports_[message.source].push_back({*report, logged_at});
+  valve_reports_[message.source].push_back(*report);
 }
 
-std::vector<DatedValveReport> GroupCommit::take_valve_reports(NodeId controller) {
+std::vector<ValveReport> GroupCommit::take_valve_reports(NodeId controller) {
   auto entry = valve_reports_.extract(controller);
-  return entry ? std::move(entry.mapped()) : std::vector<DatedValveReport>{};
+  return entry ? std::move(entry.mapped()) : std::vector<ValveReport>{};
 }
 
 void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome) {
@@ -197,6 +205,7 @@ std::vector<GroupCommit::WriteGroup> GroupCommit::list_staged_groups() const {
   for (const ReadingRange& range : batch_.ranges) groups.insert({kControllerRows, range.source});
   for (const NodeId id : batch_.refilling_ids) groups.insert({kControllerRows, id});
   for (const auto& [key, update] : command_updates_) groups.insert({kCommandUpdates, key.first});
+  for (const auto& [id, time] : foreign_movement_times_) groups.insert({kCommandUpdates, id});
   if (batch_.assigned_ids) groups.insert({kAssignedIds});
   if (!batch_.heard_devices.empty()) groups.insert({kHeardDevices});
   if (batch_.table_version) groups.insert({kTableVersion});
@@ -262,6 +271,11 @@ PumpBatch GroupCommit::make_batch(WriteGroups groups) const {
     if (contains_group(groups, kCommandUpdates, key.first))
       batch.commands.push_back(update.command);
   }
+  // No record may be stored before the movement that its count includes.
+  for (const auto& [id, time] : foreign_movement_times_) {
+    if (has_rows(id) || contains_group(groups, kCommandUpdates, id))
+      batch.foreign_movement_ages[id] = context_.clock.get_time() - time;
+  }
   if (contains_group(groups, kAssignedIds)) batch.assigned_ids = batch_.assigned_ids;
   if (contains_group(groups, kHeardDevices)) batch.heard_devices = batch_.heard_devices;
   // A record that stays staged may have the valve doubt that the table has caused.
@@ -292,6 +306,7 @@ void GroupCommit::remove_committed_writes(WriteGroups groups, const PumpBatch& b
   std::erase_if(command_updates_, [groups](const auto& entry) {
     return contains_group(groups, kCommandUpdates, entry.first.first);
   });
+  for (const auto& [id, age] : batch.foreign_movement_ages) foreign_movement_times_.erase(id);
   if (batch.assigned_ids) batch_.assigned_ids.reset();
   if (!batch.heard_devices.empty()) batch_.heard_devices.clear();
   if (batch.table_version) batch_.table_version.reset();

@@ -13,12 +13,6 @@
 
 namespace fieldmesh {
 
-struct DatedValveReport {
-  ValveReport report;
-  /// When the controller logged it, at the latest.
-  WallTime logged_at{};
-};
-
 /// Collects a pump's writes and commits them in one transaction. A failed commit keeps them for the
 /// next attempt. Damaged data holds back only the writes that need it. The Observer hears of a
 /// write only after it is durable.
@@ -32,7 +26,11 @@ class GroupCommit {
   /// See PumpBatch::ranges.
   void stage_range(const ReadingRange& range);
   /// See PumpBatch::refilling_ids.
-  void stage_message_loss(NodeId source) { batch_.refilling_ids.insert(source); }
+  void stage_message_loss(NodeId source);
+  /// True once this boot has called stage_message_loss().
+  bool has_found_loss() const { return has_found_loss_; }
+  /// See PumpBatch::foreign_movement_ages.
+  void stage_foreign_movement(NodeId controller, Instant time);
   void stage_assigned_ids(const std::set<NodeId>& ids);
   void stage_table_version(std::uint16_t version);
   void stage_heard_device(NodeId id, NodeId reporter);
@@ -43,7 +41,7 @@ class GroupCommit {
   /// advance_outcome().
   void stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome);
   /// Returns the reports of applied commands that stage_message() has had since the last call.
-  [[nodiscard]] std::vector<DatedValveReport> take_valve_reports(NodeId controller);
+  [[nodiscard]] std::vector<ValveReport> take_valve_reports(NodeId controller);
   /// Discards the staged messages of revoked controllers, and returns their ids by controller. None
   /// of them has been acknowledged.
   std::map<NodeId, std::vector<MessageId>> discard_revoked_messages();
@@ -130,7 +128,9 @@ class GroupCommit {
   std::map<CommandKey, CommandUpdate> command_updates_;
   std::multimap<CommandKey, std::function<void()>> deferred_updates_;
   Instant deferred_retry_at_{};
-  std::map<NodeId, std::vector<DatedValveReport>> valve_reports_;
+  std::map<NodeId, std::vector<ValveReport>> valve_reports_;
+  std::map<NodeId, Instant> foreign_movement_times_;
+  bool has_found_loss_ = false;
   /// They have failed on damaged data, and are left out of the other commits.
   std::set<WriteGroup> held_groups_;
   WriteGroup last_retried_group_{};

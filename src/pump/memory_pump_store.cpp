@@ -9,6 +9,7 @@ namespace fieldmesh {
 
 bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   if (is_disk_full_) return false;
+  if (commit_observer_) commit_observer_(batch);
   messages_.insert(messages_.end(), batch.messages.begin(), batch.messages.end());
   for (const ReadingRange& range : batch.ranges) {
     ranges_[{range.source, range.first}] = range;

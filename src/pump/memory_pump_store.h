@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -16,6 +17,10 @@ class MemoryPumpStore : public PumpStore {
 
   /// While set, commit_batch() fails.
   void set_disk_full(bool is_disk_full) { is_disk_full_ = is_disk_full; }
+  /// `observer` gets each batch that is committed.
+  void set_commit_observer(std::function<void(const PumpBatch&)> observer) {
+    commit_observer_ = std::move(observer);
+  }
 
   bool commit_batch(const PumpBatch& batch) override;
   std::vector<ControllerRow> load_controllers() const override;
@@ -35,6 +40,7 @@ class MemoryPumpStore : public PumpStore {
 
  private:
   bool is_disk_full_ = false;
+  std::function<void(const PumpBatch&)> commit_observer_;
   std::deque<InboxMessage> messages_;  // The message at index i has cursor i + 1.
   std::map<NodeId, ControllerRow> controllers_;
   std::map<std::pair<NodeId, MessageId>, ReadingRange> ranges_;

@@ -38,8 +38,11 @@ struct Command {
   Instant accepted_at{};
   /// How long before `accepted_at` its client has issued it. It is not stored.
   Duration wait_time{};
-  /// OpenOrigin::no_other_pump_since. It is not stored.
+  // As in OpenOrigin. They are not stored.
   std::optional<WallTime> no_other_pump_since;
+  std::optional<Instant> run_start;
+  /// A program's run or the pump itself has issued it. Only its ValveEvent stores that.
+  bool is_automatic = false;
 };
 
 /// A client's request to withdraw the valve commands for `destination`.
@@ -47,6 +50,8 @@ struct CancelRequest {
   NodeId destination{};
   /// As in Command.
   std::string request_id;
+  /// It covers all commands, or an open of a program's run. No open of that run may follow.
+  bool counts_as_close = false;
 };
 
 /// The settings of one controller, each as from encode_settings().
@@ -68,6 +73,8 @@ struct PumpBatch {
   std::vector<Command> commands;
   /// Those with a request id are inserted.
   std::vector<CancelRequest> cancels;
+  /// How long ago, at least, each of these valves had a ValveEventKind::kForeignMovement.
+  std::map<NodeId, Duration> foreign_movement_ages;
   /// If set, it replaces the stored ids. See AssignmentTracker.
   std::optional<std::set<NodeId>> assigned_ids;
   /// If set, it replaces the stored version. See AssignmentTracker::store_table_version().

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "pump/movement_tracker.h"
+
 namespace fieldmesh {
 
 ResumePoint ReadingReceiver::find_resume_point() {
@@ -28,6 +30,7 @@ void ReadingReceiver::handle_page(const InventoryPage& page, const ClockSample& 
     if (is_running_boot_requested_) times_.handle_page_clock(clock);
     return;
   }
+  MovementTracker::handle_page(page, record_);
   RangeClassifier classifier(context_, load_table(), controller_, !page.is_secondary);
   // The controller may have had the order that moves it here before or after this pump.
   if (page.number == 1 && !page.is_secondary) classifier.apply_state();

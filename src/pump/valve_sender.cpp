@@ -36,10 +36,12 @@ void ValveSender::enqueue_command(const Command& command) {
   queue_.push_back(queued);
 }
 
-ValveSender::CancelPlan ValveSender::plan_cancel(std::optional<MessageId> id) const {
+ValveSender::CancelPlan ValveSender::plan_cancel(std::optional<MessageId> id,
+                                                 bool is_standby) const {
   CancelPlan plan;
-  const bool keeps_closes = has_transmitted_open();
+  const bool keeps_closes = is_standby || has_transmitted_open();
   for (const QueuedCommand& command : queue_) {
+    plan.covers_run_open |= command.run_start && (!id || command.id == id);
     if (is_removed_by_cancel(command, id, keeps_closes)) {
       Command& cancelled =
           plan.cancelled_commands.emplace_back(static_cast<const Command&>(command));
@@ -55,8 +57,9 @@ ValveSender::CancelPlan ValveSender::plan_cancel(std::optional<MessageId> id) co
   return plan;
 }
 
-void ValveSender::cancel_commands(std::optional<MessageId> id) {
-  queue_.remove_if([&, keeps_closes = has_transmitted_open()](const QueuedCommand& command) {
+void ValveSender::cancel_commands(std::optional<MessageId> id, bool is_standby) {
+  const bool keeps_closes = is_standby || has_transmitted_open();
+  queue_.remove_if([&](const QueuedCommand& command) {
     if (!is_removed_by_cancel(command, id, keeps_closes)) return false;
     stage_outcome(command, ValveOutcome::kCancelled);  // The observer hears only of staged writes.
     return true;
@@ -74,6 +77,15 @@ bool ValveSender::is_removed_by_cancel(const QueuedCommand& command, std::option
 void ValveSender::withdraw_opens(StreamId end) {
   withdraw_opens_if(ValveOutcome::kCancelled,
                     [end](const QueuedCommand& command) { return command.id.stream < end; });
+}
+
+void ValveSender::record_foreign_movement(Instant time, ValveOutcome outcome) {
+  if (time < foreign_movement_at_) return;
+  foreign_movement_at_ = time;
+  foreign_movement_outcome_ = outcome;
+  withdraw_opens_if(outcome, [time](const QueuedCommand& command) {
+    return command.run_start && *command.run_start <= time;
+  });
 }
 
 void ValveSender::withdraw_expired_opens() {
@@ -183,20 +195,18 @@ ValveOutcome ValveSender::find_outcome(const QueuedCommand& command, const Valve
                                                            : ValveOutcome::kPrecedesOtherPump;
 }
 
-bool ValveSender::awaits_earlier_reports(const QueuedCommand& command,
-                                         const ValveStatus& status) const {
-  // A barrier after the boot is later than any command of an earlier boot.
-  return command.no_other_pump_since && !status.has_delivered_reports &&
-         status.barrier == Instant{} &&
-         context_.wall_clock.get_wall_time() - status.time.time_since_epoch() >=
-             *command.no_other_pump_since;
-}
-
 ValveOutcome ValveSender::bind_command(QueuedCommand& command, const ValveStatus& status,
                                        Instant asked_at, const ControllerRecord& record) {
   if (const auto since = command.no_other_pump_since) {
     if (record.other_pump_command_at >= *since) return ValveOutcome::kPrecedesOtherPump;
     if (record.disk_lost_at >= *since) return ValveOutcome::kPrecedesBoot;
+  }
+  if (const auto start = command.run_start) {
+    if (*start <= foreign_movement_at_) return foreign_movement_outcome_;
+    // A rollback at this pump's start may have removed a close that it never delivered.
+    if (*start <= Instant{} && writes_.has_found_loss()) return ValveOutcome::kPrecedesOtherPump;
+    if (*start <= Instant{} && record.verified_boot_stream != context_.boot_stream)
+      return ValveOutcome::kNone;
   }
   const ValveVersion version = command.valve.if_version.value_or(status.version);
   if (!is_version_match(command.valve.action, version, status.version))
@@ -213,7 +223,6 @@ ValveOutcome ValveSender::bind_command(QueuedCommand& command, const ValveStatus
                                        : ValveOutcome::kPrecedesOtherPump;
   }
   barrier_sample_count_ = 0;
-  if (awaits_earlier_reports(command, status)) return ValveOutcome::kNone;
   command.expected_version = command.valve.min_version = version;
   return ValveOutcome::kNone;
 }

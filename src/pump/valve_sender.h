@@ -29,13 +29,19 @@ class ValveSender {
     std::vector<Command> cancelled_commands;
     /// An open may have run, and no close that is certain to run follows it.
     bool needs_close = false;
+    /// It withdraws an open that has a Command::run_start.
+    bool covers_run_open = false;
   };
-  /// Changes nothing. With `id`, it covers only that command.
-  CancelPlan plan_cancel(std::optional<MessageId> id) const;
+  /// Changes nothing. With `id`, it covers only that command. A standby keeps each close, because
+  /// it cannot tell whether the valve is open.
+  CancelPlan plan_cancel(std::optional<MessageId> id, bool is_standby) const;
   /// Removes CancelPlan::cancelled_commands, and withdraws the other opens that the plan covers.
-  void cancel_commands(std::optional<MessageId> id);
+  void cancel_commands(std::optional<MessageId> id, bool is_standby);
   /// Withdraws those of the streams before `end`.
   void withdraw_opens(StreamId end = StreamId{UINT64_MAX});
+  /// Something other than a stored command may have moved the valve, at `time` at the latest. Each
+  /// open whose Command::run_start is no later gets `outcome`, now and when it is queued.
+  void record_foreign_movement(Instant time, ValveOutcome outcome);
   void withdraw_expired_opens();
   /// When withdraw_expired_opens() is due.
   Instant get_expiry_time() const;
@@ -43,7 +49,7 @@ class ValveSender {
   [[nodiscard]] bool fail_queued_commands();
 
   /// `asked_at` is when the request was sent that `status` answers. `record` already includes
-  /// the barrier of `status`.
+  /// the movements that `status` shows.
   void handle_status(const ValveStatus& status, Instant asked_at, const ControllerRecord& record);
   /// Takes a report for which is_applied(). A command that is under way still waits for its status,
   /// so that its outcome and the valve's position change together.
@@ -97,7 +103,7 @@ class ValveSender {
 
   Queue::const_iterator find_next_command() const;
   bool has_transmitted_open() const;
-  /// True if a cancel of `id` removes `command`. `keeps_closes` is has_transmitted_open().
+  /// True if a cancel of `id` removes `command`.
   static bool is_removed_by_cancel(const QueuedCommand& command, std::optional<MessageId> id,
                                    bool keeps_closes);
   /// Gives `outcome` to each open that `predicate` selects, at once unless it may have arrived.
@@ -107,9 +113,6 @@ class ValveSender {
   void complete_overtaken_closes(const ValveStatus& status);
   /// Returns the outcome that `status` proves, kUnknown if none can, or kNone if a later one will.
   static ValveOutcome find_outcome(const QueuedCommand& command, const ValveStatus& status);
-  /// True if `command` depends on another pump's commands in an earlier boot of the controller,
-  /// whose reports may not all have arrived.
-  bool awaits_earlier_reports(const QueuedCommand& command, const ValveStatus& status) const;
   /// Binds an unsent command to the version of `status`, which is newer than its acceptance.
   /// Returns the outcome that ends it instead, or kNone.
   ValveOutcome bind_command(QueuedCommand& command, const ValveStatus& status, Instant asked_at,
@@ -124,6 +127,9 @@ class ValveSender {
   /// The clock of the controller's boot `clock_boot_`.
   ClockBound controller_clock_;
   std::uint64_t clock_boot_ = 0;
+  /// The latest arguments of record_foreign_movement().
+  Instant foreign_movement_at_ = Instant::min();
+  ValveOutcome foreign_movement_outcome_ = ValveOutcome::kNone;
   unsigned barrier_sample_count_ = 0;
 };
 

@@ -1,6 +1,5 @@
 #include "pump/valve_session.h"
 
-#include <set>
 #include <tuple>
 
 namespace fieldmesh {
@@ -48,12 +47,14 @@ void ValveSession::clear_boot_doubt() {
 void ValveSession::handle_departure() {
   if (sender_.fail_queued_commands()) record_doubt();
   contact_at_.reset();
+  movements_.record_absence();
 }
 
 void ValveSession::start_session(Duration handshake_round_trip) {
   has_live_session_ = true;
   status_counter_ = 0;
   sent_plan_.reset();
+  movements_.start_session();
   // An idle controller may have confirmed the session only with its next keepalive.
   window_.record_round_trip(std::min(handshake_round_trip, kMinHelloTimeout));
   schedule_query();
@@ -65,60 +66,18 @@ void ValveSession::handle_contact() {
   if (!record_) return;
   auto& opening = record_->valve.opening;
   const WallTime now = context_.wall_clock.get_wall_time();
-  WallTime& other_pump_command_at = record_->other_pump_command_at;
-  // A clock that was ahead must not cancel opens until it is reached again.
-  other_pump_command_at = std::min(other_pump_command_at, now);
-  record_->disk_lost_at = std::min(record_->disk_lost_at, now);
-  for (const auto& [report, logged_at] : writes_.take_valve_reports(controller_)) {
-    if (report.outcome == ValveOutcome::kApplied && is_unknown_command(report.command_id))
-      other_pump_command_at = std::max(other_pump_command_at, logged_at);
+  movements_.handle_contact(*record_);
+  for (const ValveReport& report : writes_.take_valve_reports(controller_)) {
     sender_.handle_report(report);
     if (!is_end_of_opening(report.outcome) || !opening || opening->command_id != report.command_id)
       continue;
     opening.reset();
     record_->valve.observed_at = now;
     writes_.stage_controller(controller_, *record_);
-    // The restart has changed the version.
-    if (report.outcome == ValveOutcome::kInterrupted) is_query_needed_ = true;
+    // A restart has changed the version, and a fail-safe the movement count.
+    if (report.outcome != ValveOutcome::kElapsed) is_query_needed_ = true;
   }
   is_query_needed_ |= opening && now > opening->closes_at + kEndReportTimeout;
-}
-
-bool ValveSession::is_unknown_command(MessageId id) const {
-  bool is_own = false;
-  try_store_access([&] { is_own = writes_.find_valve_status(controller_, id).has_value(); });
-  return !is_own;
-}
-
-void ValveSession::record_unknown_commands(const ValveStatus& status) {
-  const auto get_past_time = [now = context_.wall_clock.get_wall_time()](Duration age) {
-    return now - std::chrono::floor<WallTime::duration>(age);
-  };
-  WallTime& command_at = record_->other_pump_command_at;
-  // The barrier is more exact than a report, but covers only this boot of the controller.
-  const bool has_barrier = status.barrier != Instant{};
-  if (has_barrier) command_at = get_past_time(status.time - status.barrier);
-  // A command that a rollback has removed from the disk precedes this boot of the pump.
-  const Duration uptime = context_.clock.get_time().time_since_epoch();
-  has_lost_command_ =
-      has_lost_command_ ||
-      reveals_lost_command(status, has_barrier && command_at >= record_->valve.observed_at);
-  if (has_lost_command_) command_at = std::max(command_at, get_past_time(uptime));
-}
-
-bool ValveSession::reveals_lost_command(const ValveStatus& status, bool has_new_barrier) const {
-  const ValveVersion known = record_->valve.version;
-  std::set<StreamId> streams;
-  std::size_t count = 0;
-  for (const ValveResult& result : status.results) {
-    const bool is_new =
-        status.version.boot != known.boot || result.previous_counter >= known.counter;
-    if (!is_new || !is_unknown_command(result.command_id)) continue;
-    streams.insert(result.command_id.stream);
-    ++count;
-  }
-  // One stream is the other pump's, unless later results have evicted its command.
-  return streams.size() > (has_new_barrier && count < ValveResults::capacity() ? 1U : 0U);
 }
 
 void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counter,
@@ -138,7 +97,7 @@ void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counte
     if (sender_.has_queued_close()) handle_departure();
     return;
   }
-  record_unknown_commands(status);
+  movements_.handle_status(status, *record_);
   // The reports of commands that a move has ended may have gone to the other pump.
   for (const ValveResult& result : status.results) {
     if (record_->is_valve_in_doubt && result.outcome == ValveOutcome::kApplied)
@@ -153,6 +112,7 @@ void ValveSession::handle_closed_version(ValveVersion version, std::uint16_t cou
                                          const StateDigest& state) {
   if (!has_live_session_ || counter <= status_counter_) return;
   status_counter_ = counter;
+  movements_.handle_closed_version(version, *record_);
   observe_valve({.version = version}, state);
 }
 
@@ -178,7 +138,8 @@ void ValveSession::observe_valve(const ValveStatus& status, const StateDigest& s
   bool is_compared = record_->has_standby_role;
   if (!is_compared && !sender_.has_request())
     try_store_access([&] { is_compared = compare_commands(status); });
-  is_query_needed_ = !is_compared || record_->is_valve_in_doubt || sender_.get_queued_count() > 0;
+  is_query_needed_ = !is_compared || record_->is_valve_in_doubt || sender_.get_queued_count() > 0 ||
+                     movements_.needs_status(*record_);
   if (!is_query_needed_) query_count_ = 0;
 }
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "core/transport/send_window.h"
-#include "pump/valve_sender.h"
+#include "pump/movement_tracker.h"
 
 namespace fieldmesh {
 
@@ -18,6 +18,7 @@ class ValveSession {
 
   ValveSender& get_sender() { return sender_; }
   const ValveSender& get_sender() const { return sender_; }
+  MovementTracker& get_movements() { return movements_; }
   /// The last known version, which may be outdated. It is zero if there is none.
   ValveVersion get_version() const { return record_ ? record_->valve.version : ValveVersion{}; }
 
@@ -54,14 +55,6 @@ class ValveSession {
   void send_query(ValveQueryLimiter& limiter);
 
  private:
-  /// True unless `id` is a command in this pump's database.
-  bool is_unknown_command(MessageId id) const;
-  /// Updates ControllerRecord::other_pump_command_at. Call it before observe_valve().
-  void record_unknown_commands(const ValveStatus& status);
-  /// True if `status` lists a command since the last observation that an earlier boot of this pump
-  /// may have sent, and that its disk lacks. `has_new_barrier` means that another pump has moved
-  /// the valve since.
-  bool reveals_lost_command(const ValveStatus& status, bool has_new_barrier) const;
   /// Stores `status`, and compares it with the stored commands unless one is under way.
   void observe_valve(const ValveStatus& status, const StateDigest& state);
   /// Returns false if only a later status can complete the comparison.
@@ -74,6 +67,7 @@ class ValveSession {
   NodeId controller_;
   std::optional<ControllerRecord>& record_;
   ValveSender sender_{context_, writes_, controller_};
+  MovementTracker movements_{context_, writes_, controller_, sender_};
   SendWindow window_{context_};
   /// The last ValveSender::plan_request() that was sent, and its get_barrier_sample_count().
   std::optional<std::pair<ValveRequest, unsigned>> sent_plan_;
@@ -87,8 +81,6 @@ class ValveSession {
   bool has_live_session_ = false;
   bool is_query_needed_ = true;
   bool is_close_owed_ = false;
-  /// reveals_lost_command() has been true in this boot.
-  bool has_lost_command_ = false;
   unsigned query_count_ = 0;
   Instant next_query_at_{};
 };

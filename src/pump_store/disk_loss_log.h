@@ -40,6 +40,8 @@ class DiskLossLog {
   /// The pump has queued a close for the valve of `controller` because of that.
   void report_closed_valve(NodeId controller) { closed_valve_ids_.insert(controller); }
 
+  /// True from report_replacement() until the next commit.
+  bool has_unstored_replacement() const { return is_replaced_; }
   /// True if a loss has been recorded or reported.
   bool has_known_loss(const Database& database) const {
     return is_replaced_ || load_disk_loss(database).has_value();

@@ -264,6 +264,16 @@ END;
 CREATE TRIGGER settings_updated AFTER UPDATE ON settings WHEN NEW.checksum = OLD.checksum BEGIN
   UPDATE settings SET checksum = NULL WHERE controller = NEW.controller;
 END;
+
+-- The latest ValveEvent of each controller and kind.
+CREATE TABLE valve_events (
+  controller INTEGER NOT NULL,
+  kind       INTEGER NOT NULL,
+  boot_id    INTEGER NOT NULL,
+  uptime_ms  INTEGER NOT NULL,
+  time_ms    INTEGER NOT NULL,
+  PRIMARY KEY (controller, kind)
+) STRICT, WITHOUT ROWID;
 )sql";
 
 /// The script at index N migrates version N to version N + 1.

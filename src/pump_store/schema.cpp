@@ -123,6 +123,7 @@ void emulate_checksum_tables(Database& database, int version) {
   database.execute_script(fmt::format(
       "PRAGMA temp_store = MEMORY;"
       "CREATE TEMP TABLE command_checksums (position INTEGER PRIMARY KEY, checksum);"
+      "CREATE TEMP TABLE valve_events (controller, kind, boot_id, uptime_ms, time_ms);"
       "CREATE TEMP {}",
       version < 6 ? "TABLE inbox_details (cursor INTEGER PRIMARY KEY, error_ms, "
                     "previous_distance, checksum)"

@@ -114,6 +114,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
     return false;
   }
   has_failed_ = has_failed_on_damage_ = false;
+  lacks_valve_events_ = false;
   disk_loss_log_.handle_commit();
   if (includes_range) pending_range_.reset();
   command_mark_ = next_mark;
@@ -131,9 +132,10 @@ void SqlitePumpStore::write_rows(const PumpBatch& batch) {
   write_ranges(database_, batch.ranges);
   for (const ControllerRow& row : batch.controllers) controllers.write_row(row);
 
+  if (!has_lost_valve_events_) write_valve_events(batch);
   record_valve_changes(database_, batch, last_cursor_);
   for (const Command& command : batch.commands) upsert_command(command);
-  for (const auto& [destination, request_id] : batch.cancels) {
+  for (const auto& [destination, request_id, counts_as_close] : batch.cancels) {
     if (request_id.empty()) continue;
     database_.execute_statement("REPLACE INTO cancel_requests VALUES (?, ?)", to_bytes(request_id),
                                 destination);
@@ -160,6 +162,21 @@ void SqlitePumpStore::write_rows(const PumpBatch& batch) {
   }
 }
 
+void SqlitePumpStore::write_valve_events(const PumpBatch& batch) {
+  std::vector<ValveEvent> events =
+      list_valve_events(batch, read_host_clocks(clock_.get_wall_time()));
+  if (!batch.refilling_ids.empty() || disk_loss_log_.has_unstored_replacement() ||
+      lacks_valve_events_) {
+    events.push_back({kNoNode, ValveEventKind::kDataLoss, opened_at_});
+  }
+  try {
+    for (const ValveEvent& event : events) write_valve_event(database_, event);
+  } catch (const CorruptDatabaseError&) {
+    has_lost_valve_events_ = true;  // Only the programs depend on them.
+    throw;
+  }
+}
+
 CommandMark SqlitePumpStore::query_command_mark() {
   command_mark_ = command_mark_ ? update_newest_command(database_, *command_mark_)
                                 : fieldmesh::query_command_mark(database_);
@@ -171,6 +188,12 @@ void SqlitePumpStore::rewrite_header() {
 }
 
 void SqlitePumpStore::start_cursor_range() {
+  try_store_access([this] {
+    lacks_valve_events_ = database_.query_integer<bool>(
+        "SELECT NOT EXISTS (SELECT 1 FROM valve_events) AND EXISTS (SELECT 1 FROM controllers "
+        "JOIN commands INDEXED BY commands_by_kind ON destination = id AND kind = ?)",
+        MessageKind::kValve);
+  });
   is_range_due_ = true;
   try_store_access([this] { choose_due_range(); });
   std::ignore = commit_batch({});

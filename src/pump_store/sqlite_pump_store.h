@@ -10,6 +10,7 @@
 #include "pump_store/disk_loss_log.h"
 #include "pump_store/reading_cursor.h"
 #include "pump_store/stored_coverage.h"
+#include "pump_store/valve_events.h"
 
 namespace fieldmesh {
 
@@ -72,6 +73,12 @@ class SqlitePumpStore final : public PumpStore {
   }
   DiskLossLog& get_disk_loss_log() { return disk_loss_log_; }
 
+  std::vector<ValveEvent> load_valve_events() const {
+    return fieldmesh::load_valve_events(database_);
+  }
+  /// True once a write of an event has met a damaged page. The table is then no longer written.
+  bool has_lost_valve_events() const { return has_lost_valve_events_; }
+
   /// The reason for the latest failure of commit_batch().
   const std::string& get_commit_error() const { return commit_error_; }
 
@@ -98,6 +105,7 @@ class SqlitePumpStore final : public PumpStore {
   void rewrite_header();
   /// See choose_renumbering_range(). It does nothing if a known loss explains `refilling_ids`.
   void renumber_reused_cursors(const std::set<NodeId>& refilling_ids);
+  void write_valve_events(const PumpBatch& batch);
   void check_available_space();
   void check_log_size(std::uintmax_t available_bytes);
   void choose_due_range();
@@ -111,6 +119,10 @@ class SqlitePumpStore final : public PumpStore {
   std::uintmax_t reserved_bytes_;
   InboxCursor last_cursor_;
   DiskLossLog disk_loss_log_{clock_.get_wall_time(), last_cursor_};
+  const HostClocks opened_at_ = read_host_clocks(clock_.get_wall_time());
+  bool has_lost_valve_events_ = false;
+  /// The database has valve commands of an earlier schema, and no event yet.
+  bool lacks_valve_events_ = false;
   /// The earlier ranges were unreadable, so this boot has yet to choose its own.
   bool is_range_due_ = false;
   /// Batches without messages then leave the range out.

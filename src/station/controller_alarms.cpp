@@ -101,12 +101,14 @@ std::vector<NodeId> query_unconfirmed_close_ids(const PumpStore& store,
   for (const auto* entries : {&table.entries, &table.former_entries}) {
     for (const auto& [id, entry] : *entries) {
       if (!entry.has_standby_role || entry.state == ControllerState::kRevoked) continue;
-      const std::vector<Command> commands = store.list_valve_commands(id, 1);
-      if (commands.empty()) continue;
-      const ValveCommandStatus status = make_valve_status(commands.front());
-      // query_overdue_ids() covers the wait for a controller that still reports here.
-      if (entry.is_on_standby && is_outcome_pending(status.outcome)) continue;
-      if (is_unconfirmed_close(status, now)) ids.push_back(id);
+      const auto is_unconfirmed = [now,
+                                   is_on_standby = entry.is_on_standby](const Command& command) {
+        const ValveCommandStatus status = make_valve_status(command);
+        // query_overdue_ids() covers the wait for a controller that still reports here.
+        return !(is_on_standby && is_outcome_pending(status.outcome)) &&
+               is_unconfirmed_close(status, now);
+      };
+      if (std::ranges::any_of(list_relevant_commands(store, id), is_unconfirmed)) ids.push_back(id);
     }
   }
   return ids;

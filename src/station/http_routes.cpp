@@ -461,15 +461,15 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
   add_query("/api/v1/programs", HttpLane::kDatabase, serve_without_parameters<serve_programs>);
   add_query("/api/v1/programs/preview", HttpLane::kNode, serve_program_preview);
   add_query("/api/v1/programs/runs", HttpLane::kDatabase, serve_program_runs);
-  add_mutation("/api/v1/programs", HttpLane::kNode, post_program);
-  add_mutation("/api/v1/programs/pause", HttpLane::kDatabase,
+  add_mutation("/api/v1/programs", HttpLane::kConfiguration, post_program);
+  add_mutation("/api/v1/programs/pause", HttpLane::kProgramChange,
                post_program_change<ProgramChange::kPause>);
-  add_mutation("/api/v1/programs/resume", HttpLane::kDatabase,
+  add_mutation("/api/v1/programs/resume", HttpLane::kProgramChange,
                post_program_change<ProgramChange::kResume>);
-  add_mutation("/api/v1/programs/delete", HttpLane::kDatabase,
+  add_mutation("/api/v1/programs/delete", HttpLane::kProgramChange,
                post_program_change<ProgramChange::kDelete>);
-  add_mutation("/api/v1/config", HttpLane::kNode, post_group_settings);
-  add_mutation("/api/v1/controllers/*/config", HttpLane::kNode, post_controller_settings);
+  add_mutation("/api/v1/config", HttpLane::kConfiguration, post_group_settings);
+  add_mutation("/api/v1/controllers/*/config", HttpLane::kConfiguration, post_controller_settings);
   add_command("/api/v1/valves", MessageKind::kValve, /*is_group=*/true);
   add_command("/api/v1/controllers/*/valve", MessageKind::kValve);
   add_command("/api/v1/controllers/*/messages", MessageKind::kApplication);

@@ -9,6 +9,10 @@ namespace fieldmesh::station {
 enum class HttpLane : std::uint8_t {
   /// Passes commands to the CommandDispatcher, in order of arrival.
   kCommand,
+  /// A pause, a resumption or a deletion of a program, in order of arrival. None calls the node.
+  kProgramChange,
+  /// Definitions of programs, and settings.
+  kConfiguration,
   /// Orders and pings, which wait for the mesh.
   kMesh,
   /// Status and metrics, which must report a stalled node.

@@ -3,8 +3,9 @@
 #include <cctz/civil_time.h>
 #include <cctz/time_zone.h>
 
-#include <filesystem>
 #include <regex>
+
+#include "station/host_time_zone.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -24,15 +25,29 @@ bool matches_pattern(const std::string& text, const char* pattern, std::smatch& 
   return text.size() <= kMaxProgramTextBytes && std::regex_match(text, fields, std::regex(pattern));
 }
 
-cctz::time_zone load_time_zone(const std::string& name) {
-  cctz::time_zone zone;
+std::optional<cctz::time_zone> find_time_zone(const std::string& name) {
   // The library would also take a file's path.
-  if (std::smatch fields;
-      matches_pattern(name, R"([A-Z][\w+/-]*)", fields) && cctz::load_time_zone(name, &zone)) {
+  static const std::regex kPattern(R"([A-Z][\w+/-]*)");
+  cctz::time_zone zone;
+  if (name.size() <= kMaxProgramTextBytes && std::regex_match(name, kPattern) &&
+      cctz::load_time_zone(name, &zone)) {
     return zone;
   }
+  return std::nullopt;
+}
+
+cctz::time_zone load_time_zone(const std::string& name) {
+  if (const auto zone = find_time_zone(name)) return *zone;
   throw ServiceError(kBadRequest, "time_zone {:?} is unknown; use a name such as Europe/Madrid",
                      name);
+}
+
+std::string take_time_zone(client::Request& fields) {
+  if (const auto name = fields.take_optional<std::string>("time_zone")) return *name;
+  if (const auto name = find_host_time_zone()) return *name;
+  throw ServiceError(kBadRequest,
+                     "the host's time zone has no known name; give a time_zone such as "
+                     "Europe/Madrid");
 }
 
 /// The name is a part of request ids, in which a slash ends it.
@@ -96,13 +111,7 @@ std::vector<ProgramStep> parse_steps(const Json& entries) {
 
 }  // namespace
 
-std::string get_host_time_zone() {
-  constexpr std::string_view kDirectory = "zoneinfo/";
-  std::error_code error;
-  const std::string path = std::filesystem::read_symlink("/etc/localtime", error);
-  const std::size_t index = path.rfind(kDirectory);
-  return index == std::string::npos ? "UTC" : path.substr(index + kDirectory.size());
-}
+bool is_known_time_zone(const std::string& name) { return find_time_zone(name).has_value(); }
 
 Program parse_program(std::string_view text) {
   const auto limit_depth = [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
@@ -120,13 +129,12 @@ Program parse_program(std::string_view text) {
   object.erase("steps");
   if (object["max_open"].is_null()) object.erase("max_open");
   client::Request fields(object.dump());
-  Program program{
-      .name = parse_program_name(fields.take_required<std::string>("name")),
-      .start = parse_start(fields.take_required<std::string>("start")),
-      .days = parse_days(days),
-      .time_zone = fields.take_optional<std::string>("time_zone").value_or(get_host_time_zone()),
-      .steps = parse_steps(steps),
-      .max_open_count = fields.take_optional<std::uint64_t>("max_open")};
+  Program program{.name = parse_program_name(fields.take_required<std::string>("name")),
+                  .start = parse_start(fields.take_required<std::string>("start")),
+                  .days = parse_days(days),
+                  .time_zone = take_time_zone(fields),
+                  .steps = parse_steps(steps),
+                  .max_open_count = fields.take_optional<std::uint64_t>("max_open")};
   fields.reject_unknown_fields();
   load_time_zone(program.time_zone);
   if (program.max_open_count == 0U) throw ServiceError(kBadRequest, "max_open must be at least 1");
@@ -172,7 +180,8 @@ std::vector<Occurrence> list_occurrences(const Program& program, WallTime after,
 }
 
 std::string format_local_time(WallTime time, const std::string& time_zone) {
-  return cctz::format("%a %Y-%m-%d %H:%M:%S %Ez", time, load_time_zone(time_zone));
+  return cctz::format("%a %Y-%m-%d %H:%M:%S %Ez", time,
+                      find_time_zone(time_zone).value_or(cctz::utc_time_zone()));
 }
 
 }  // namespace fieldmesh::station

@@ -35,8 +35,7 @@ struct Occurrence {
 /// The shortest day has 23 hours, so a run ends before the next one starts.
 inline constexpr std::chrono::hours kMaxRunDuration{23};
 
-/// Returns the IANA name of the host's time zone.
-std::string get_host_time_zone();
+bool is_known_time_zone(const std::string& name);
 /// `text` is a JSON object. Throws on bad input.
 Program parse_program(std::string_view text);
 Json encode_program(const Program& program);
@@ -44,7 +43,7 @@ Json encode_program(const Program& program);
 /// Returns the starts in (`after`, `last`], oldest first. A local time that is repeated counts the
 /// first time, and one that is skipped counts at the moment of the change.
 std::vector<Occurrence> list_occurrences(const Program& program, WallTime after, WallTime last);
-/// Returns text such as "Mon 2027-01-11 22:00:00 +01:00".
+/// Returns text such as "Mon 2027-01-11 22:00:00 +01:00". An unknown `time_zone` counts as UTC.
 std::string format_local_time(WallTime time, const std::string& time_zone);
 
 }  // namespace fieldmesh::station

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "station/program_store.h"
+#include "station/site_index.h"
 
 namespace fieldmesh::station {
 
@@ -19,8 +20,10 @@ class ProgramRequests {
   Json list_runs(const std::optional<std::string>& name) const;
 
  private:
-  ProgramRun plan_next_run(const Program& program) const;
-  Json encode_preview(const StoredProgram& stored, const ProgramRun& run) const;
+  /// Throws `not_found` for the program `name` if the pump has never had a program.
+  ProgramStore open_store(const std::string& name) const;
+  Json encode_preview(const ProgramStore& store, const StoredProgram& stored,
+                      ProgramRun timetable) const;
   Json encode_run(const ProgramRun& run) const;
 
   const PumpDirectory& directory_;

@@ -1,11 +1,5 @@
 #include "station/program_run.h"
 
-#include <ctime>
-
-#include "client/revocations.h"
-#include "host/host_boot.h"
-#include "pump_store/system_wall_clock.h"
-
 namespace fieldmesh::station {
 namespace {
 
@@ -13,40 +7,45 @@ constexpr std::array<std::string_view, 9> kWateringResultNames{"waiting",     "o
                                                                "overridden",  "stopped", "partial",
                                                                "interrupted", "missed",  "unknown"};
 
-/// Appends the fewest batches that keep to `max_count`, with sizes as equal as possible. A step
-/// without valves still takes its time, so that the pumps of a farm stay in the same step.
-void append_batches(ProgramRun& run, RunBatch batch, std::chrono::seconds duration,
-                    const std::vector<NodeId>& ids, std::uint64_t max_count) {
-  const std::size_t batch_count = ids.empty() ? 1 : (ids.size() - 1) / max_count + 1;
-  for (std::size_t index = 0; index < batch_count; ++index) {
-    batch.begin = run.batches.empty() ? 0s : run.batches.back().end;
-    batch.end = batch.begin + duration;
-    batch.valves.clear();
-    for (std::size_t id_index = index * ids.size() / batch_count;
-         id_index < (index + 1) * ids.size() / batch_count; ++id_index) {
-      batch.valves.push_back({ids[id_index]});
-    }
-    run.batches.push_back(batch);
-  }
+std::chrono::milliseconds get_milliseconds(const Json& json, const char* name) {
+  return std::chrono::milliseconds(json.at(name).get<std::int64_t>());
+}
+
+Json encode_origin(const RunOrigin& origin) {
+  return {{"time_ms", origin.read_at.wall_time.time_since_epoch().count()},
+          {"boot_id", origin.read_at.boot_id},
+          {"uptime_ms", origin.read_at.uptime.count()},
+          {"start_uptime_ms", origin.start_uptime.count()},
+          {"earlier_boot_ids", origin.earlier_boot_ids}};
+}
+
+RunOrigin parse_origin(const Json& json) {
+  return {{WallTime(get_milliseconds(json, "time_ms")), json.at("boot_id"),
+           get_milliseconds(json, "uptime_ms")},
+          get_milliseconds(json, "start_uptime_ms"),
+          json.at("earlier_boot_ids")};
 }
 
 }  // namespace
 
-HostClocks read_host_clocks() {
-  timespec time{};
-  ::clock_gettime(CLOCK_BOOTTIME, &time);
-  return {get_system_time(), get_host_boot_id(),
-          std::chrono::floor<std::chrono::milliseconds>(std::chrono::seconds(time.tv_sec) +
-                                                        std::chrono::nanoseconds(time.tv_nsec))};
+void ProgramRun::set_occurrence(const Occurrence& start) {
+  occurrence = start;
+  // Two time zones can give one local time to different starts.
+  request_prefix =
+      fmt::format("program/{}/{}@{}/", program_name, start.local_time,
+                  std::chrono::floor<std::chrono::seconds>(start.time.time_since_epoch()).count());
 }
 
 std::chrono::milliseconds ProgramRun::update_clocks(const HostClocks& clocks) {
   if (std::exchange(boot_id, clocks.boot_id) != clocks.boot_id)
-    start_uptime = clocks.uptime - std::max(clocks.wall_time - occurrence.time, min_elapsed);
+    start_uptime =
+        clocks.uptime - std::max(clocks.wall_time - clock_advance - occurrence.time, min_elapsed);
   const std::chrono::milliseconds elapsed = clocks.uptime - start_uptime;
   // Both are rounded, so that the stored run changes rarely.
+  const auto advance = std::max(clocks.wall_time - elapsed - occurrence.time, 0ms);
+  if (std::chrono::abs(advance - clock_advance) > 1s)
+    clock_advance = std::chrono::round<std::chrono::seconds>(advance);
   min_elapsed = std::chrono::floor<std::chrono::minutes>(elapsed);
-  if (clocks.wall_time - elapsed < history_begin - 1s) history_begin = clocks.wall_time - elapsed;
   return elapsed;
 }
 
@@ -56,42 +55,11 @@ bool ProgramRun::has_final_results() const {
   });
 }
 
-std::string ProgramRun::get_request_prefix() const {
-  return fmt::format("program/{}/{}/", program_name, occurrence.local_time);
-}
-
-ProgramRun plan_run(const Program& program, const Occurrence& occurrence, PumpClient& pump,
-                    const SiteIndex& sites) {
-  ProgramRun run{.program_name = program.name,
-                 .time_zone = program.time_zone,
-                 .occurrence = occurrence,
-                 .max_open_count = program.max_open_count,
-                 .history_begin = occurrence.time};
-  if (const Json limit = pump.call_method({{"method", "open_valves"}}).at("max_open");
-      !limit.is_null())
-    run.max_open_count =
-        std::min(limit.get<std::uint64_t>(), run.max_open_count.value_or(UINT64_MAX));
-  const Json state = unwrap_result(client::fetch_revocations(
-      [&pump](const Json& request) -> Result<Json> { return pump.call_method(request); }));
-  const AssignmentMap assignments = parse_assignments(state.at("assignments"));
-  const auto revoked_ids = state.at("revoked").get<std::set<NodeId>>();
-
-  for (std::size_t index = 0; index < program.steps.size(); ++index) {
-    const ProgramStep& step = program.steps[index];
-    const auto members = client::select_group_sites(step.block, sites.get_sites());
-    std::vector<NodeId> ids;
-    for (const Site* site : members.value_or(std::vector<const Site*>{})) {
-      if (!site->is_spare && !(site->is_retired && revoked_ids.contains(site->id)) &&
-          resolve_pump(assignments, site->id, site->pump_id) == pump.get_greeting().node) {
-        ids.push_back(site->id);
-      }
-    }
-    append_batches(
-        run,
-        {.step_index = index, .block = step.block, .error = members ? "" : members.error().message},
-        step.duration, ids, run.max_open_count.value_or(UINT64_MAX));
-  }
-  return run;
+bool ProgramRun::has_failure() const {
+  return std::ranges::any_of(batches, [](const RunBatch& batch) {
+    return !batch.error.empty() ||
+           std::ranges::any_of(batch.valves, is_failed_result, &RunValve::result);
+  });
 }
 
 std::string_view get_result_name(WateringResult result) {
@@ -120,21 +88,29 @@ std::string serialize_run(const ProgramRun& run) {
                          {"boot_id", run.boot_id},
                          {"start_uptime_ms", run.start_uptime.count()},
                          {"min_elapsed_ms", run.min_elapsed.count()},
-                         {"history_begin_ms", run.history_begin.time_since_epoch().count()}});
+                         {"clock_advance_s", run.clock_advance.count()},
+                         {"request_prefix", run.request_prefix},
+                         {"origin", run.origin ? encode_origin(*run.origin) : Json()},
+                         {"has_lost_history", run.has_lost_history}});
 }
 
 ProgramRun parse_run(std::string_view text) {
   const Json json = Json::parse(text);
-  const auto get_milliseconds = [&json](const char* name) {
-    return std::chrono::milliseconds(json.at(name).get<std::int64_t>());
-  };
-  ProgramRun run{.program_name = json.at("program"),
-                 .time_zone = json.at("time_zone"),
-                 .occurrence = {json.at("local_time"), WallTime(get_milliseconds("start_ms"))},
-                 .boot_id = json.at("boot_id"),
-                 .start_uptime = get_milliseconds("start_uptime_ms"),
-                 .min_elapsed = get_milliseconds("min_elapsed_ms"),
-                 .history_begin = WallTime(get_milliseconds("history_begin_ms"))};
+  ProgramRun run{
+      .program_name = json.at("program"),
+      .time_zone = json.at("time_zone"),
+      .occurrence = {json.at("local_time"), WallTime(get_milliseconds(json, "start_ms"))},
+      .boot_id = json.at("boot_id"),
+      .start_uptime = get_milliseconds(json, "start_uptime_ms"),
+      .min_elapsed = get_milliseconds(json, "min_elapsed_ms"),
+      .clock_advance = std::chrono::seconds(json.value("clock_advance_s", std::int64_t{0})),
+      .has_lost_history = json.value("has_lost_history", true)};
+  // A run of schema version 1 lacks these fields. The pump has stored no ValveEvent for it, so it
+  // counts as `has_lost_history`.
+  run.request_prefix = json.value(
+      "request_prefix", fmt::format("program/{}/{}/", run.program_name, run.occurrence.local_time));
+  if (const Json origin = json.value("origin", Json()); !origin.is_null())
+    run.origin = parse_origin(origin);
   if (json.at("max_open") != 0) run.max_open_count = json.at("max_open").get<std::uint64_t>();
   for (const Json& entry : json.at("batches")) {
     RunBatch& batch = run.batches.emplace_back(

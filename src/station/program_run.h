@@ -1,9 +1,10 @@
 // One run of a program: its fixed timetable, and what has become of each valve.
 #pragma once
 
+#include <set>
+
+#include "pump_store/valve_events.h"
 #include "station/program.h"
-#include "station/pump_client.h"
-#include "station/site_index.h"
 
 namespace fieldmesh::station {
 
@@ -38,23 +39,25 @@ struct RunBatch {
   std::chrono::seconds begin;
   std::chrono::seconds end;
   std::vector<RunValve> valves;
-  /// Why the step's valves are unknown, or empty.
+  /// Why the batch cannot water its step's valves, or empty.
   std::string error;
 };
 
-/// A reading of the wall clock, and of the host's boot clock, which never steps.
-struct HostClocks {
-  WallTime wall_time;
-  std::uint64_t boot_id = 0;
-  std::chrono::milliseconds uptime{};
+/// Places the start of a run among the ValveEvents. It is fixed when the run first reads them.
+struct RunOrigin {
+  HostClocks read_at;
+  /// The start on the boot clock of `read_at`. It is negative if the host has booted since.
+  std::chrono::milliseconds start_uptime{};
+  /// The other boots of the host that had an event by then. Any further boot is later.
+  std::set<std::uint64_t> earlier_boot_ids;
 };
-
-HostClocks read_host_clocks();
 
 struct ProgramRun {
   std::string program_name;
   std::string time_zone;
   Occurrence occurrence;
+  /// Starts the request id of each of its commands.
+  std::string request_prefix;
   std::optional<std::uint64_t> max_open_count;
   std::vector<RunBatch> batches;
   /// The start is `start_uptime` on the boot clock of `boot_id`.
@@ -62,23 +65,26 @@ struct ProgramRun {
   std::chrono::milliseconds start_uptime{};
   /// The run is at least this far, whatever the clocks show after a boot of the host.
   std::chrono::milliseconds min_elapsed{};
-  /// The valve commands since then concern the run. A step back of the wall clock lowers it.
-  WallTime history_begin;
+  /// How far the wall clock had stepped forward since the start, at the last reading.
+  std::chrono::seconds clock_advance{};
+  std::optional<RunOrigin> origin;
+  /// The pump has lost data since the start, which may have held a close, or an open that has run.
+  bool has_lost_history = false;
   /// An operator has paused or deleted the program.
   bool is_stopped = false;
 
+  /// Makes a timetable the run of `start`.
+  void set_occurrence(const Occurrence& start);
   /// Returns the time since the start. Only the first call in each boot of the host depends on the
   /// wall clock.
   std::chrono::milliseconds update_clocks(const HostClocks& clocks);
+  /// True if the host has booted since `origin`. The elapsed time is then only an estimate.
+  bool spans_host_boot() const { return origin && origin->read_at.boot_id != boot_id; }
+  std::chrono::seconds get_duration() const { return batches.back().end; }
   /// True once every result is final.
   bool has_final_results() const;
-  /// Starts the request id of each of its commands.
-  std::string get_request_prefix() const;
+  bool has_failure() const;
 };
-
-/// Divides the steps into batches of the valves that `pump` commands now.
-ProgramRun plan_run(const Program& program, const Occurrence& occurrence, PumpClient& pump,
-                    const SiteIndex& sites);
 
 std::string_view get_result_name(WateringResult result);
 /// The stored form, which lacks `is_stopped`.

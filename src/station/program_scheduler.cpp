@@ -3,196 +3,165 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include "pump_store/disk_loss_log.h"
 #include "pump_store/system_wall_clock.h"
-#include "station/device_list.h"
 #include "station/run_executor.h"
 
 namespace fieldmesh::station {
 namespace {
 
-/// A start that is older gets no run, and a run that is older raises no alarm.
-constexpr std::chrono::days kRunLookback{7};
-/// A host without a battery for its clock starts in 1970.
-constexpr std::chrono::sys_days kMinProgramTime = std::chrono::year(2020) / 1 / 1;
-
-void finish_run(ProgramStore& store, ProgramRun& run, WateringResult result) {
-  for (RunBatch& batch : run.batches) {
-    for (RunValve& valve : batch.valves) {
-      if (!is_final_result(valve.result)) valve.result = result;
-    }
-  }
-  store.update_run(run, /*is_finished=*/true);
-}
-
-/// The disk that was lost at `lost_at` may have opened the valves that this one records as missed.
-void mark_missed_valves_unknown(ProgramStore& store, WallTime lost_at) {
-  const WallTime earliest = lost_at - kRunLookback;
-  for (std::size_t count = 8;; count *= 8) {
-    std::vector<StoredRun> runs = store.load_runs(std::nullopt, count);
-    if (runs.size() == count && runs.back().run.occurrence.time >= earliest) continue;
-    for (auto& [run, is_finished] : runs) {
-      if (run.occurrence.time < earliest || run.occurrence.time > lost_at) continue;
-      for (RunBatch& batch : run.batches) {
-        for (RunValve& valve : batch.valves) {
-          if (valve.result == WateringResult::kMissed) valve.result = WateringResult::kUnknown;
-        }
-      }
-      store.update_run(run, is_finished);
-    }
-    return;
-  }
-}
-
-/// A clock that was ahead has recorded starts as missed that are still to come.
-void delete_premature_runs(ProgramStore& store, const std::string& name, WallTime now) {
-  const auto is_missed = [](const RunBatch& batch) {
-    return std::ranges::all_of(batch.valves, [](const RunValve& valve) {
-      return valve.result == WateringResult::kMissed;
-    });
-  };
-  // One run is enough to read while the clock is right.
-  for (std::size_t count = 1;; count *= 8) {
-    const std::vector<StoredRun> runs = store.load_runs(name, count);
-    if (runs.size() == count && runs.back().run.occurrence.time > now) continue;
-    for (const auto& [run, is_finished] : runs) {
-      if (is_finished && run.occurrence.time > now && std::ranges::all_of(run.batches, is_missed))
-        store.delete_run(run);
-    }
-    return;
-  }
-}
-
-std::optional<std::string> describe_run_failures(const ProgramRun& run, const SiteIndex& sites) {
-  std::map<WateringResult, std::vector<NodeId>> ids;
-  std::vector<std::string> parts;
-  for (const RunBatch& batch : run.batches) {
-    if (!batch.error.empty()) parts.push_back(batch.error);
-    for (const auto& [controller, result] : batch.valves) {
-      if (is_failed_result(result)) ids[result].push_back(controller);
-    }
-  }
-  for (const auto& [result, controllers] : ids) {
-    parts.push_back(fmt::format("{} {} ({})", controllers.size(), get_result_name(result),
-                                format_device_list(controllers, sites)));
-  }
-  if (parts.empty()) return std::nullopt;
-  return fmt::format("program {:?} of {}: {}", run.program_name,
-                     format_local_time(run.occurrence.time, run.time_zone), fmt::join(parts, ", "));
-}
-
-/// A program's alarm lasts until a later run has finished.
-std::optional<std::string> check_latest_runs(const ProgramStore& store,
-                                             const std::vector<StoredProgram>& programs,
-                                             const SiteIndex& sites) {
-  std::vector<std::string> messages;
-  for (const StoredProgram& stored : programs) {
-    for (const auto& [run, is_finished] : store.load_runs(stored.program.name, 2)) {
-      const auto message = describe_run_failures(run, sites);
-      if (message && get_system_time() - run.occurrence.time < kRunLookback)
-        messages.push_back(*message);
-      if (message || is_finished) break;
-    }
-  }
-  if (messages.empty()) return std::nullopt;
-  return fmt::to_string(fmt::join(messages, "; "));
-}
+/// Missed starts and timetables take this long in each call, after the runs that water now.
+constexpr std::chrono::milliseconds kBacklogTimeSlice{200};
+/// The programs that start together share one reading of the node's state.
+constexpr std::chrono::milliseconds kMaxStartPlannerAge{400};
+constexpr std::chrono::seconds kTimetableUpdateInterval{5};
+/// A run that is planned later also accounts for the valves of the stored timetable.
+constexpr std::chrono::seconds kMaxStartDelay{10};
 
 }  // namespace
 
 ProgramAlarms ProgramScheduler::advance_programs() {
-  std::optional<std::string> failure;
-  // One program's failure must not stop the others.
-  const auto try_task = [&failure](const auto& task) {
-    try {
-      task();
-    } catch (const std::exception& exception) {
-      failure = fmt::format("cannot run the programs: {}", exception.what());
-    }
-  };
   if (!lock_) {
     const FileDescriptor file(::open(directory_.get_scheduler_lock_path().c_str(),
                                      O_CREAT | O_RDONLY | O_CLOEXEC, kSecretFileMode));
     if (auto lock = lock_path(directory_.get_scheduler_lock_path())) lock_ = *std::move(lock);
   }
-  try_task([&] {
+  failure_.reset();
+  stopped_run_ids_.clear();
+  try_task([this] {
     if (!std::filesystem::exists(directory_.get_program_path())) return;
     ProgramStore store(directory_);
-    const auto sites = sites_.get_snapshot().index;
-    abandon_lost_runs(store, store.load_programs());
-    const std::vector<StoredProgram> programs = store.load_programs();
-    for (const StoredProgram& stored : programs)
-      try_task([&] { start_due_runs(store, stored, *sites); });
-    for (ProgramRun& run : store.load_unfinished_runs()) {
-      try_task([&] {
-        RunExecutor executor(directory_, run);
-        const bool is_finished = executor.advance_run();
-        store.update_run(run, is_finished);
-        if (executor.get_error()) throw std::runtime_error(*executor.get_error());
-      });
-    }
-    alarms_.incomplete_run = check_latest_runs(store, programs, *sites);
+    advance_store(store);
   });
-  if (failure && failure != alarms_.failure) spdlog::warn("{}", *failure);
-  alarms_.failure = failure;
+  if (failure_ && failure_ != alarms_.failure) spdlog::warn("{}", *failure_);
+  alarms_.failure = failure_;
   return alarms_;
 }
 
-// A history that is lost may have held an open that has run, or an operator's close.
-void ProgramScheduler::abandon_lost_runs(ProgramStore& store,
-                                         const std::vector<StoredProgram>& programs) {
-  const WallTime now = get_system_time();
-  const std::optional<DiskLoss> loss = load_disk_loss(directory_.open_database());
-  // A clock that was ahead at the loss must not stop the programs until it is reached.
-  const WallTime lost_at = loss && loss->started_at <= now ? loss->started_at : WallTime::min();
-  const bool is_restored = std::ranges::any_of(programs, &StoredProgram::is_restored);
-  for (ProgramRun& run : store.load_unfinished_runs()) {
-    if (is_restored || run.occurrence.time <= lost_at)
-      finish_run(store, run, WateringResult::kUnknown);
-  }
-  if (lost_at != WallTime::min() && lost_at != handled_loss_at_) {
-    mark_missed_valves_unknown(store, lost_at);
-    handled_loss_at_ = lost_at;
-  }
-  for (const StoredProgram& stored : programs) {
-    if (now < kMinProgramTime) break;
-    if (stored.is_restored || stored.effective_at > now) {
-      store.set_effective_time(stored.program.name, now);
-    } else if (stored.effective_at < lost_at) {
-      store.set_effective_time(stored.program.name, lost_at);
-    }
+void ProgramScheduler::try_task(const std::function<void()>& task) {
+  try {
+    task();
+  } catch (const std::exception& exception) {
+    failure_ = fmt::format("cannot run the programs: {}", exception.what());
   }
 }
 
-void ProgramScheduler::start_due_runs(ProgramStore& store, const StoredProgram& stored,
-                                      const SiteIndex& sites) const {
-  if (stored.is_paused) return;
-  const Program& program = stored.program;
+void ProgramScheduler::advance_store(ProgramStore& store) {
+  advance_stopped_runs(store);
+  store.abandon_restored_runs();
+  if (const WallTime now = get_system_time(); now >= kMinProgramTime)
+    try_task([&] { store.record_clock(now); });
+  const std::vector<StoredProgram> programs = store.load_programs();
+  std::vector<std::vector<Occurrence>> missed_starts(programs.size());
+  std::vector<bool> is_started(programs.size());
+  for (std::size_t index = 0; index < programs.size(); ++index) {
+    try_task([&] {
+      missed_starts[index] = start_current_runs(store, programs[index]);
+      is_started[index] = true;
+    });
+  }
+  for (const RunKey& key : store.list_unfinished_runs()) {
+    advance_stopped_runs(store);
+    if (!key.is_missed && !stopped_run_ids_.contains(key.id)) advance_run(store, key);
+  }
+
+  const SteadyTime deadline = std::chrono::steady_clock::now() + kBacklogTimeSlice;
+  for (std::size_t index = 0; index < programs.size(); ++index) {
+    if (!is_started[index] || std::chrono::steady_clock::now() >= deadline) continue;
+    try_task([&, &stored = programs[index]] {
+      // The stored timetable changes only once it is no start's record any more.
+      if (missed_starts[index].empty()) return update_timetable(store, stored);
+      const ProgramRun timetable = store.load_timetable(stored.program);
+      for (const Occurrence& start : missed_starts[index])
+        store.start_run(timetable, start, read_host_clocks(get_system_time()));
+    });
+  }
+  advance_missed_runs(store, std::chrono::steady_clock::now() + kBacklogTimeSlice);
+  alarms_.incomplete_run =
+      failure_monitor_.check_latest_runs(store, programs, *sites_.get_snapshot().index);
+}
+
+void ProgramScheduler::advance_run(ProgramStore& store, const RunKey& key) {
+  try_task([&] {
+    std::optional<StoredRun> stored = store.find_run(key);
+    if (!stored) return;
+    RunProgress progress;
+    // The clocks are stored even while the node is down.
+    stored->run.update_clocks(read_host_clocks(get_system_time()));
+    try_task([&] { progress = execute_run(directory_, stored->run); });
+    store.update_run(key, stored->run, progress.is_finished);
+    if (progress.error) throw std::runtime_error(*progress.error);
+  });
+}
+
+void ProgramScheduler::advance_stopped_runs(ProgramStore& store) {
+  for (const RunKey& key : store.list_unfinished_runs()) {
+    if (key.is_stopped && stopped_run_ids_.insert(key.id).second) advance_run(store, key);
+  }
+}
+
+std::vector<Occurrence> ProgramScheduler::start_current_runs(ProgramStore& store,
+                                                             const StoredProgram& stored) {
+  if (stored.is_paused) return {};
+  if (!stored.error.empty()) throw std::runtime_error(stored.error);
   const WallTime now = get_system_time();
   if (now < kMinProgramTime) throw std::runtime_error("the clock is before 2020; set it");
-  delete_premature_runs(store, program.name, now);
-  for (const Occurrence& occurrence :
-       list_occurrences(program, std::max(stored.effective_at, now - kRunLookback), now)) {
-    if (store.has_run(program.name, occurrence)) continue;
-    PumpClient pump(directory_);
-    ProgramRun run = plan_run(program, occurrence, pump, sites);
-    const HostClocks clocks = read_host_clocks();
-    run.update_clocks(clocks);
-    // After a step forward of the clock or a change of the start, an earlier run may still water.
-    bool is_overlapping = false;
-    for (ProgramRun& earlier : store.load_unfinished_runs()) {
-      is_overlapping |= earlier.program_name == program.name && !earlier.is_stopped &&
-                        earlier.update_clocks(clocks) < earlier.batches.back().end;
-    }
-    if (is_overlapping) {
-      for (RunBatch& batch : run.batches) {
-        for (RunValve& valve : batch.valves) valve.result = WateringResult::kMissed;
-      }
-    }
-    store.insert_run(run);
-    if (is_overlapping) store.update_run(run, /*is_finished=*/true);
-    spdlog::info("program {:?} of {} has started", program.name, occurrence.local_time);
+  const Program& program = stored.program;
+  std::vector<Occurrence> starts = store.list_due_starts(stored, now);
+  std::ranges::reverse(starts);
+  if (starts.empty()) return starts;
+  const auto delay = now - starts.front().time;
+  if (delay >=
+      std::min<std::chrono::seconds>(stored.duration.value_or(kMaxRunDuration), kMaxRunDuration))
+    return starts;
+  std::optional<ProgramRun> expected;
+  if (delay > kMaxStartDelay) expected = store.load_timetable(program);
+  update_planner(kMaxStartPlannerAge);
+  if (!planner_) throw std::runtime_error(planner_error_);
+  const ProgramRun timetable = planner_->plan_timetable(program, expected ? &*expected : nullptr);
+  store.start_run(timetable, starts.front(), read_host_clocks(get_system_time()));
+  spdlog::info("program {:?} of {} has started", program.name, starts.front().local_time);
+  starts.erase(starts.begin());
+  return starts;
+}
+
+void ProgramScheduler::advance_missed_runs(ProgramStore& store, SteadyTime deadline) {
+  std::vector<RunKey> keys = store.list_unfinished_runs();
+  std::erase_if(keys, [](const RunKey& key) { return !key.is_missed; });
+  const auto next = std::ranges::upper_bound(keys, last_missed_run_id_, {}, &RunKey::id);
+  std::rotate(keys.begin(), next, keys.end());
+  for (const RunKey& key : keys) {
+    if (std::chrono::steady_clock::now() >= deadline) return;
+    advance_run(store, key);
+    last_missed_run_id_ = key.id;
   }
+}
+
+void ProgramScheduler::update_timetable(ProgramStore& store, const StoredProgram& stored) {
+  if (!stored.error.empty()) return;
+  // An outage of the node has an alarm of its own, and leaves the stored timetable as it is.
+  update_planner(kTimetableUpdateInterval);
+  const Program& program = stored.program;
+  const auto planned = planned_programs_.find(program.name);
+  if (!planner_ || (planned != planned_programs_.end() && planned->second == stored.effective_at))
+    return;
+  store.save_timetable(program, planner_->plan_timetable(program));
+  planned_programs_[program.name] = stored.effective_at;
+}
+
+void ProgramScheduler::update_planner(std::chrono::milliseconds max_age) {
+  if (std::chrono::steady_clock::now() < planner_read_at_ + max_age) return;
+  try {
+    RunPlanner planner(directory_, sites_.get_snapshot().index);
+    // The previous one has its blocks cached.
+    if (!planner_ || !planner_->has_same_inputs(planner)) {
+      planner_ = std::move(planner);
+      planned_programs_.clear();
+    }
+  } catch (const ServiceError& error) {
+    planner_.reset();
+    planner_error_ = error.what();
+  }
+  planner_read_at_ = std::chrono::steady_clock::now();
 }
 
 bool is_scheduler_running(const PumpDirectory& directory) {

@@ -1,186 +1,310 @@
 #include "station/program_store.h"
 
 #include "host/file.h"
+#include "station/program_schema.h"
+#include "station/run_planner.h"
 
 namespace fieldmesh::station {
 namespace {
 
-constexpr int kProgramSchemaVersion = 1;
 constexpr std::size_t kMaxProgramCount = 100;
 
-constexpr const char* kProgramSchema = R"sql(
-CREATE TABLE IF NOT EXISTS programs (
-  name            BLOB PRIMARY KEY,
-  definition      BLOB NOT NULL,
-  is_paused       INTEGER NOT NULL DEFAULT 0,
-  effective_at_ms INTEGER NOT NULL,
-  is_restored     INTEGER NOT NULL DEFAULT 0
-) STRICT;
--- Outlives its program, so that a program which is set again repeats no start.
-CREATE TABLE IF NOT EXISTS runs (
-  id          INTEGER PRIMARY KEY,
-  program     BLOB NOT NULL,
-  local_time  BLOB NOT NULL,
-  is_stopped  INTEGER NOT NULL DEFAULT 0,
-  is_finished INTEGER NOT NULL DEFAULT 0,
-  document    BLOB NOT NULL,
-  UNIQUE (program, local_time)
-) STRICT;
-CREATE INDEX IF NOT EXISTS unfinished_runs ON runs (id) WHERE NOT is_finished;
-)sql";
-
-void create_program_file(const PumpDirectory& directory) {
-  const std::filesystem::path path = directory.get_program_path();
-  const Result<> created =
-      write_file_atomically(path, "", {.mode = kSecretFileMode, .overwrite = false});
-  // Another process may have created it first.
-  if (!std::filesystem::exists(path)) unwrap_result(created);
-  adopt_directory_owner(path);
+template <typename... Values>
+std::vector<StoredProgram> query_programs(const Database& database, std::string_view clauses,
+                                          const Values&... values) {
+  std::vector<StoredProgram> programs;
+  std::vector<std::string> definitions;
+  for (Query row = database.start_query(
+           fmt::format("SELECT name, definition, is_paused, effective_at_ms, min_clock_ms, "
+                       "is_restored, duration_s FROM programs "
+                       "LEFT JOIN timetables ON program = name {}",
+                       clauses),
+           values...);
+       row.fetch_row();) {
+    definitions.emplace_back(to_string_view(row.get_blob(1)));
+    StoredProgram& stored = programs.emplace_back(
+        StoredProgram{.program = {.name = std::string(to_string_view(row.get_blob(0)))},
+                      .is_paused = row.get_integer<bool>(2),
+                      .effective_at = row.get_time(3),
+                      .is_restored = row.get_integer<bool>(5)});
+    if (row.get_time(4) != WallTime{}) stored.min_clock = row.get_time(4);
+    if (const auto duration_s = row.get_integer<std::int64_t>(6); duration_s > 0)
+      stored.duration = std::chrono::seconds(duration_s);
+  }
+  // A pause waits for the read lock, so that is released first.
+  for (std::size_t index = 0; index < programs.size(); ++index) {
+    try {
+      programs[index].program = parse_program(definitions[index]);
+    } catch (const std::exception& exception) {
+      programs[index].error = fmt::format("cannot read the definition of program {:?}: {}",
+                                          programs[index].program.name, exception.what());
+    }
+  }
+  return programs;
 }
 
-Database open_program_database(const PumpDirectory& directory) {
-  const std::filesystem::path path = directory.get_program_path();
-  if (!std::filesystem::exists(path)) create_program_file(directory);
-  Database database(path, Database::Access::kReadWrite);
-  // With a rollback journal, FULL can lose the last transaction on power loss.
-  database.execute_script("PRAGMA synchronous = EXTRA");
-  const int version = database.query_integer<int>("PRAGMA user_version");
-  if (version > kProgramSchemaVersion) {
-    throw DatabaseError(fmt::format("{} has schema version {}, expected at most {}", path.native(),
-                                    version, kProgramSchemaVersion));
+template <typename... Values>
+std::vector<RunKey> query_run_keys(const Database& database, std::string_view clauses,
+                                   const Values&... values) {
+  std::vector<RunKey> keys;
+  for (Query row = database.start_query(
+           fmt::format("SELECT id, is_stopped, is_finished, missed_at_ms NOT NULL FROM runs {}",
+                       clauses),
+           values...);
+       row.fetch_row();) {
+    keys.push_back({row.get_integer<std::int64_t>(0), row.get_integer<bool>(1),
+                    row.get_integer<bool>(2), row.get_integer<bool>(3)});
   }
-  if (version == 0) {
-    database.run_transaction([&] {
-      database.execute_script(
-          fmt::format("{} PRAGMA user_version = {}", kProgramSchema, kProgramSchemaVersion));
-    });
-  }
-  return database;
+  return keys;
 }
 
-/// `row` has the columns document, is_stopped and is_finished.
-StoredRun read_stored_run(const Query& row) {
+}  // namespace
+
+ServiceError make_unknown_program_error(const std::string& name) {
+  return {"not_found", "this pump has no program {:?}", name};
+}
+
+void ProgramStore::create_file(const PumpDirectory& directory) {
+  create_program_database(directory);
+}
+
+ProgramStore::ProgramStore(const PumpDirectory& directory)
+    : database_(open_program_database(directory)) {}
+
+Database& ProgramStore::get_database() const {
+  if (!is_migrated_) migrate_program_database(database_);
+  is_migrated_ = true;
+  return database_;
+}
+
+std::vector<StoredProgram> ProgramStore::load_programs() const {
+  return query_programs(get_database(), "ORDER BY name");
+}
+
+StoredProgram ProgramStore::load_program(const std::string& name) const {
+  const auto programs = query_programs(get_database(), "WHERE name = ?", to_bytes(name));
+  if (programs.empty()) throw make_unknown_program_error(name);
+  return programs.front();
+}
+
+void ProgramStore::save_program(const Program& program, const ProgramRun& timetable,
+                                const HostClocks& clocks) {
+  Database& database = get_database();
+  const ByteView name = to_bytes(program.name);
+  const std::string definition = serialize_json(encode_program(program));
+  database.run_transaction([&] {
+    if (database.query_integer<std::size_t>("SELECT count(*) FROM programs WHERE name != ?",
+                                            name) >= kMaxProgramCount) {
+      throw ServiceError(kBadRequest, "a pump holds at most {} programs; delete one first",
+                         kMaxProgramCount);
+    }
+    start_due_runs(program.name, clocks);
+    database.execute_statement(
+        "INSERT INTO programs (name, definition, effective_at_ms) VALUES (?1, ?2, ?3) "
+        "ON CONFLICT DO UPDATE SET definition = ?2, effective_at_ms = ?3, min_clock_ms = NULL "
+        "WHERE definition != ?2",
+        name, to_bytes(definition), clocks.wall_time);
+    save_timetable(program, timetable);
+  });
+}
+
+void ProgramStore::change_program(const std::string& name, ProgramChange change,
+                                  const HostClocks& clocks) {
+  Database& database = get_database();
+  const ByteView key = to_bytes(name);
+  database.run_transaction([&] {
+    if (!database.query_integer<bool>("SELECT 1 FROM programs WHERE name = ?", key))
+      throw make_unknown_program_error(name);
+    if (change == ProgramChange::kResume) {
+      database.execute_statement(
+          "UPDATE programs SET is_paused = 0, effective_at_ms = ?, min_clock_ms = NULL "
+          "WHERE name = ? AND is_paused",
+          clocks.wall_time, key);
+      return;
+    }
+    start_due_runs(name, clocks);
+    database.execute_statement(
+        "UPDATE runs SET is_stopped = 1 WHERE program = ? AND NOT is_finished "
+        "AND missed_at_ms IS NULL",
+        key);
+    database.execute_statement("UPDATE programs SET is_paused = 1 WHERE name = ?", key);
+    if (change != ProgramChange::kDelete) return;
+    database.execute_statement("DELETE FROM programs WHERE name = ?", key);
+    database.execute_statement("DELETE FROM timetables WHERE program = ?", key);
+  });
+}
+
+void ProgramStore::abandon_restored_runs() {
+  if (!get_database().query_integer<bool>("SELECT 1 FROM programs WHERE is_restored")) return;
+  for (const RunKey& key : list_unfinished_runs()) {
+    std::optional<StoredRun> stored = find_run(key);
+    if (!stored) continue;
+    stored->run.has_lost_history = true;
+    update_run(key, stored->run, /*is_finished=*/false);
+  }
+}
+
+void ProgramStore::record_clock(WallTime now) {
+  Database& database = get_database();
+  // A write lock is taken only for a change.
+  const auto update_rows = [&](std::string_view action, std::string_view table,
+                               std::string_view condition) {
+    if (database.query_integer<bool>(fmt::format("SELECT 1 FROM {} WHERE {}", table, condition),
+                                     now))
+      database.execute_statement(fmt::format("{} WHERE {}", action, condition), now);
+  };
+  update_rows("UPDATE programs SET effective_at_ms = ?1, min_clock_ms = NULL, is_restored = 0",
+              "programs", "is_restored AND ?1");
+  update_rows("UPDATE programs SET min_clock_ms = ?1", "programs",
+              "?1 < coalesce(min_clock_ms, effective_at_ms)");
+  update_rows("UPDATE programs SET min_clock_ms = NULL", "programs",
+              "min_clock_ms NOT NULL AND ?1 >= effective_at_ms");
+  // A start that has passed and is no longer due keeps its run.
+  update_rows("DELETE FROM runs", "runs",
+              "missed_at_ms > ?1 AND (start_ms > ?1 OR start_ms > (SELECT effective_at_ms "
+              "FROM programs WHERE name = program AND NOT is_paused))");
+}
+
+ProgramRun ProgramStore::load_timetable(const Program& program) const {
+  if (Query row = get_database().start_query("SELECT document FROM timetables WHERE program = ?",
+                                             to_bytes(program.name));
+      row.fetch_row()) {
+    return parse_run(to_string_view(row.get_blob(0)));
+  }
+  ProgramRun timetable{.program_name = program.name, .time_zone = program.time_zone};
+  std::chrono::seconds end{};
+  for (const auto& [block, duration] : program.steps) {
+    timetable.batches.push_back({.step_index = timetable.batches.size(),
+                                 .block = block,
+                                 .begin = std::exchange(end, end + duration),
+                                 .end = end,
+                                 .error = fmt::format("block {:?} was not watered", block)});
+  }
+  return timetable;
+}
+
+void ProgramStore::save_timetable(const Program& program, const ProgramRun& timetable) {
+  const std::string definition = serialize_json(encode_program(program));
+  const std::string document = serialize_run(timetable);
+  get_database().execute_statement(
+      "INSERT INTO timetables SELECT name, ?1, ?2 FROM programs WHERE name = ?3 AND definition = "
+      "?4 "
+      "ON CONFLICT DO UPDATE SET duration_s = ?1, document = ?2 WHERE document != ?2",
+      timetable.get_duration().count(), to_bytes(document), to_bytes(program.name),
+      to_bytes(definition));
+}
+
+bool ProgramStore::lacks_run(const Program& program, const Occurrence& start, WallTime now) const {
+  return !get_database().query_integer<bool>(
+      "SELECT 1 FROM runs WHERE program = ?1 AND local_time = ?2 AND (time_zone = ?3 OR start_ms = "
+      "?4) "
+      "AND (missed_at_ms IS NULL OR start_ms <= ?5)",
+      to_bytes(program.name), to_bytes(start.local_time), to_bytes(program.time_zone), start.time,
+      now);
+}
+
+std::vector<Occurrence> ProgramStore::list_due_starts(const StoredProgram& stored,
+                                                      WallTime now) const {
+  if (stored.is_paused || stored.is_restored || !stored.error.empty()) return {};
+  const WallTime effective_at =
+      now < stored.effective_at ? stored.min_clock.value_or(now) : stored.effective_at;
+  std::vector<Occurrence> starts = list_occurrences(
+      stored.program, std::max<WallTime>({effective_at, now - kRunLookback, kMinProgramTime}), now);
+  std::erase_if(starts,
+                [&](const Occurrence& start) { return !lacks_run(stored.program, start, now); });
+  return starts;
+}
+
+Occurrence ProgramStore::find_next_start(const Program& program, WallTime now) const {
+  for (WallTime after = now;; after += std::chrono::weeks(1)) {
+    for (const Occurrence& start :
+         list_occurrences(program, after, after + std::chrono::weeks(1))) {
+      if (lacks_run(program, start, now)) return start;
+    }
+  }
+}
+
+void ProgramStore::start_due_runs(const std::string& name, const HostClocks& clocks) {
+  for (const StoredProgram& stored :
+       query_programs(get_database(), "WHERE name = ?", to_bytes(name))) {
+    for (const Occurrence& start : list_due_starts(stored, clocks.wall_time))
+      start_run(load_timetable(stored.program), start, clocks);
+  }
+}
+
+void ProgramStore::start_run(ProgramRun timetable, const Occurrence& start,
+                             const HostClocks& clocks) {
+  ProgramRun& run = timetable;
+  run.set_occurrence(start);
+  limit_run_duration(run);
+  WallTime missed_at{};
+  if (run.update_clocks(clocks) >= run.get_duration()) {
+    missed_at = start.time + run.get_duration();
+  } else if (has_active_run(run, clocks)) {
+    // After a step forward of the clock or a change of the start, an earlier run may still water.
+    missed_at = start.time;
+    for (RunBatch& batch : run.batches) {
+      for (RunValve& valve : batch.valves) valve.result = WateringResult::kMissed;
+    }
+  }
+  const std::string document = serialize_run(run);
+  get_database().execute_statement(
+      "INSERT OR IGNORE INTO runs "
+      "(program, local_time, time_zone, start_ms, missed_at_ms, is_finished, document) "
+      "SELECT name, ?1, ?2, ?3, nullif(?4, 0), ?5, ?6 FROM programs "
+      "WHERE name = ?7 AND NOT is_paused AND coalesce(min_clock_ms, effective_at_ms) < ?3",
+      to_bytes(start.local_time), to_bytes(run.time_zone), start.time, missed_at,
+      missed_at == start.time, to_bytes(document), to_bytes(run.program_name));
+}
+
+bool ProgramStore::has_active_run(const ProgramRun& run, const HostClocks& clocks) const {
+  const auto keys = query_run_keys(
+      get_database(),
+      "INDEXED BY unfinished_runs "
+      "WHERE NOT is_finished AND program = ? AND NOT is_stopped AND missed_at_ms IS NULL",
+      to_bytes(run.program_name));
+  return std::ranges::any_of(keys, [&](const RunKey& key) {
+    std::optional<StoredRun> other = find_run(key);
+    return other && other->run.update_clocks(clocks) < other->run.get_duration();
+  });
+}
+
+void ProgramStore::update_run(const RunKey& key, const ProgramRun& run, bool is_finished) {
+  const std::string document = serialize_run(run);
+  // A run that a lost disk may have held is never repeated.
+  get_database().execute_statement(
+      "UPDATE runs SET document = ?1, is_finished = ?2, missed_at_ms = iif(?3, NULL, missed_at_ms) "
+      "WHERE id = ?4 AND (document != ?1 OR is_finished != ?2)",
+      to_bytes(document), is_finished, run.has_lost_history, key.id);
+}
+
+std::vector<RunKey> ProgramStore::list_runs(const std::optional<std::string>& name,
+                                            std::size_t max_count) const {
+  if (!name)
+    return query_run_keys(get_database(), "ORDER BY start_ms DESC, id DESC LIMIT ?", max_count);
+  return query_run_keys(get_database(), "WHERE program = ? ORDER BY start_ms DESC, id DESC LIMIT ?",
+                        to_bytes(*name), max_count);
+}
+
+std::vector<RunKey> ProgramStore::list_unfinished_runs() const {
+  return query_run_keys(get_database(), "WHERE NOT is_finished ORDER BY id");
+}
+
+std::optional<StoredRun> ProgramStore::find_run(const RunKey& key) const {
+  Query row = get_database().start_query(
+      "SELECT document, is_stopped, is_finished FROM runs WHERE id = ?", key.id);
+  if (!row.fetch_row()) return std::nullopt;
   StoredRun stored{parse_run(to_string_view(row.get_blob(0))), row.get_integer<bool>(2)};
   stored.run.is_stopped = row.get_integer<bool>(1);
   return stored;
 }
 
-}  // namespace
-
-ProgramStore::ProgramStore(const PumpDirectory& directory)
-    : database_(open_program_database(directory)) {}
-
-std::vector<StoredProgram> ProgramStore::load_programs() const {
-  std::vector<StoredProgram> programs;
-  Query row = database_.start_query(
-      "SELECT definition, is_paused, effective_at_ms, is_restored FROM programs ORDER BY name");
-  while (row.fetch_row()) {
-    programs.push_back({parse_program(to_string_view(row.get_blob(0))), row.get_integer<bool>(1),
-                        row.get_time(2), row.get_integer<bool>(3)});
-  }
-  return programs;
-}
-
-StoredProgram ProgramStore::load_program(const std::string& name) const {
-  for (StoredProgram& stored : load_programs()) {
-    if (stored.program.name == name) return std::move(stored);
-  }
-  throw ServiceError("not_found", "this pump has no program {:?}", name);
-}
-
-void ProgramStore::save_program(const Program& program, WallTime now) {
-  const ByteView name = to_bytes(program.name);
-  if (database_.query_integer<std::size_t>("SELECT count(*) FROM programs WHERE name != ?", name) >=
-      kMaxProgramCount)
-    throw ServiceError(kBadRequest, "a pump holds at most {} programs; delete one first",
-                       kMaxProgramCount);
-  const std::string definition = serialize_json(encode_program(program));
-  database_.execute_statement(
-      "INSERT INTO programs (name, definition, effective_at_ms) VALUES (?1, ?2, ?3) "
-      "ON CONFLICT DO UPDATE SET definition = ?2, effective_at_ms = ?3 WHERE definition != ?2",
-      name, to_bytes(definition), now);
-}
-
-void ProgramStore::change_program(const std::string& name, ProgramChange change, WallTime now) {
-  const ByteView key = to_bytes(name);
-  if (database_.query_integer<int>("SELECT count(*) FROM programs WHERE name = ?", key) == 0)
-    throw ServiceError("not_found", "this pump has no program {:?}", name);
-  database_.run_transaction([&] {
-    if (change == ProgramChange::kResume) {
-      database_.execute_statement(
-          "UPDATE programs SET is_paused = 0, effective_at_ms = ? WHERE name = ? AND is_paused",
-          now, key);
-      return;
-    }
-    database_.execute_statement(change == ProgramChange::kPause
-                                    ? "UPDATE programs SET is_paused = 1 WHERE name = ?"
-                                    : "DELETE FROM programs WHERE name = ?",
-                                key);
-    database_.execute_statement(
-        "UPDATE runs SET is_stopped = 1 WHERE program = ? AND NOT is_finished", key);
-  });
-}
-
-void ProgramStore::set_effective_time(const std::string& name, WallTime time) {
-  database_.execute_statement(
-      "UPDATE programs SET effective_at_ms = ?, is_restored = 0 WHERE name = ?", time,
-      to_bytes(name));
-}
-
-bool ProgramStore::has_run(const std::string& name, const Occurrence& occurrence) const {
-  return database_.query_integer<bool>("SELECT 1 FROM runs WHERE program = ? AND local_time = ?",
-                                       to_bytes(name), to_bytes(occurrence.local_time));
-}
-
-void ProgramStore::insert_run(const ProgramRun& run) {
-  const std::string document = serialize_run(run);
-  database_.execute_statement(
-      "INSERT OR IGNORE INTO runs (program, local_time, document) SELECT name, ?, ? FROM programs "
-      "WHERE name = ? AND NOT is_paused AND effective_at_ms < ?",
-      to_bytes(run.occurrence.local_time), to_bytes(document), to_bytes(run.program_name),
-      run.occurrence.time);
-}
-
-void ProgramStore::update_run(const ProgramRun& run, bool is_finished) {
-  const std::string document = serialize_run(run);
-  database_.execute_statement(
-      "UPDATE runs SET document = ?1, is_finished = ?2 WHERE program = ?3 AND local_time = ?4 "
-      "AND (document != ?1 OR is_finished != ?2)",
-      to_bytes(document), is_finished, to_bytes(run.program_name),
-      to_bytes(run.occurrence.local_time));
-}
-
-void ProgramStore::delete_run(const ProgramRun& run) {
-  database_.execute_statement("DELETE FROM runs WHERE program = ? AND local_time = ?",
-                              to_bytes(run.program_name), to_bytes(run.occurrence.local_time));
-}
-
-std::vector<StoredRun> ProgramStore::load_runs(const std::optional<std::string>& name,
-                                               std::size_t max_count) const {
-  const std::string key = name.value_or("/");
-  std::vector<StoredRun> runs;
-  Query row = database_.start_query(
-      "SELECT document, is_stopped, is_finished FROM runs WHERE ? OR program = ? ORDER BY id DESC "
-      "LIMIT ?",
-      !name, to_bytes(key), max_count);
-  while (row.fetch_row()) runs.push_back(read_stored_run(row));
-  return runs;
-}
-
-std::vector<ProgramRun> ProgramStore::load_unfinished_runs() const {
-  std::vector<ProgramRun> runs;
-  Query row = database_.start_query(
-      "SELECT document, is_stopped, is_finished FROM runs WHERE NOT is_finished ORDER BY id");
-  while (row.fetch_row()) runs.push_back(read_stored_run(row).run);
-  return runs;
-}
-
 void ProgramStore::copy_to(const PumpDirectory& target) const {
-  create_program_file(target);
   const std::string path = target.get_program_path();
+  unwrap_result(write_file_atomically(path, "", {.mode = kSecretFileMode, .overwrite = false}));
+  adopt_directory_owner(path);
   database_.start_query("VACUUM INTO CAST(? AS TEXT)", to_bytes(path)).fetch_row();
-  ProgramStore copy(target);
-  copy.database_.execute_statement("UPDATE programs SET is_restored = 1");
+  open_program_database(target).execute_statement("UPDATE programs SET is_restored = 1");
   unwrap_result(sync_file(path));
 }
 

@@ -1,16 +1,38 @@
 #pragma once
 
 #include "station/program_run.h"
+#include "station/pump_directory.h"
 
 namespace fieldmesh::station {
 
+/// A start that is older gets no run, and a run that is older raises no alarm.
+inline constexpr std::chrono::days kRunLookback{7};
+/// A host without a battery for its clock starts in 1970.
+inline constexpr std::chrono::sys_days kMinProgramTime = std::chrono::year(2020) / 1 / 1;
+
 struct StoredProgram {
+  /// With an `error`, it has only a name.
   Program program;
+  /// Why the definition cannot be read, or empty.
+  std::string error;
   bool is_paused = false;
   /// When it was set, resumed or restored. No start up to then runs.
   WallTime effective_at;
+  /// The earliest reading of the clock, while that is before `effective_at`.
+  std::optional<WallTime> min_clock;
   /// It comes from a backup, which cannot tell what has run since.
   bool is_restored = false;
+  /// That of its stored timetable, if it has one.
+  std::optional<std::chrono::seconds> duration;
+};
+
+/// No two runs ever have the same `id`.
+struct RunKey {
+  std::int64_t id = 0;
+  bool is_stopped = false;
+  bool is_finished = false;
+  /// It had no time left when it was recorded, so it sends no command.
+  bool is_missed = false;
 };
 
 struct StoredRun {
@@ -20,41 +42,66 @@ struct StoredRun {
 
 enum class ProgramChange : std::uint8_t { kPause, kResume, kDelete };
 
+ServiceError make_unknown_program_error(const std::string& name);
+
 /// A connection to programs.db, which the station and the command line share. Each change is
 /// durable when its method returns.
 class ProgramStore {
  public:
-  /// Creates the file if it does not exist.
+  /// Does nothing if a readable file exists.
+  static void create_file(const PumpDirectory& directory);
+  /// Throws DatabaseError if the file is missing or has no schema.
   explicit ProgramStore(const PumpDirectory& directory);
 
   /// Ordered by name.
   std::vector<StoredProgram> load_programs() const;
   /// Throws `not_found`.
   StoredProgram load_program(const std::string& name) const;
-  /// A program that it replaces stays paused or not, and its run keeps its timetable.
-  void save_program(const Program& program, WallTime now);
+  /// A program that it replaces stays paused or not, and its starts until now keep its timetable.
+  void save_program(const Program& program, const ProgramRun& timetable, const HostClocks& clocks);
   /// A pause or a deletion also stops the program's run. Throws `not_found`.
-  void change_program(const std::string& name, ProgramChange change, WallTime now);
-  /// Also clears `is_restored`.
-  void set_effective_time(const std::string& name, WallTime time);
+  void change_program(const std::string& name, ProgramChange change, const HostClocks& clocks);
+  /// Sets ProgramRun::has_lost_history of each unfinished run if a program `is_restored`.
+  void abandon_restored_runs();
+  /// Dates a restore, updates StoredProgram::min_clock, and deletes the runs that only a clock
+  /// which was ahead has missed. Requires `now` >= kMinProgramTime.
+  void record_clock(WallTime now);
 
-  bool has_run(const std::string& name, const Occurrence& occurrence) const;
-  /// Has no effect if the run exists, or its program has been paused or deleted meanwhile.
-  void insert_run(const ProgramRun& run);
+  /// Returns one with an error in each step if none is stored.
+  ProgramRun load_timetable(const Program& program) const;
+  /// Has no effect if `program` has been changed meanwhile.
+  void save_timetable(const Program& program, const ProgramRun& timetable);
+
+  /// Returns the starts until `now` that have no run yet, oldest first.
+  std::vector<Occurrence> list_due_starts(const StoredProgram& stored, WallTime now) const;
+  /// Returns the first start after `now` that has not run already.
+  Occurrence find_next_start(const Program& program, WallTime now) const;
+  /// Records the run of `start`. Has no effect if that exists, or is no longer due.
+  void start_run(ProgramRun timetable, const Occurrence& start, const HostClocks& clocks);
   /// Leaves `is_stopped` as it is.
-  void update_run(const ProgramRun& run, bool is_finished);
-  void delete_run(const ProgramRun& run);
-  /// Newest first.
-  std::vector<StoredRun> load_runs(const std::optional<std::string>& name,
-                                   std::size_t max_count) const;
-  /// Oldest first.
-  std::vector<ProgramRun> load_unfinished_runs() const;
+  void update_run(const RunKey& key, const ProgramRun& run, bool is_finished);
+  /// Latest start first.
+  std::vector<RunKey> list_runs(const std::optional<std::string>& name,
+                                std::size_t max_count) const;
+  /// In order of insertion.
+  std::vector<RunKey> list_unfinished_runs() const;
+  std::optional<StoredRun> find_run(const RunKey& key) const;
 
-  /// Writes a snapshot to `target`, with `is_restored` set.
+  /// Writes a snapshot to `target`, with `is_restored` set. It does not migrate the file.
   void copy_to(const PumpDirectory& target) const;
 
  private:
-  Database database_;
+  /// Migrates the file at the first call.
+  Database& get_database() const;
+  /// Records the due starts of `name`, before a change makes them no longer due.
+  void start_due_runs(const std::string& name, const HostClocks& clocks);
+  /// True if another run of the program of `run` is within its timetable.
+  bool has_active_run(const ProgramRun& run, const HostClocks& clocks) const;
+  /// Also true if only a clock that was ahead of `now` has missed `start`.
+  bool lacks_run(const Program& program, const Occurrence& start, WallTime now) const;
+
+  mutable Database database_;
+  mutable bool is_migrated_ = false;
 };
 
 }  // namespace fieldmesh::station

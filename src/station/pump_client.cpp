@@ -27,6 +27,10 @@ Json PumpClient::call_method(const Json& request, std::chrono::seconds wait_time
   return *std::move(reply);
 }
 
+std::vector<client::Reply<Json>> PumpClient::send_requests(const std::vector<Json>& requests) {
+  return client_.send_requests(kReplyTimeout, requests);
+}
+
 client::Lockout PumpClient::query_lockout(const std::vector<Site>& sites) {
   return unwrap_result(client::query_lockout(get_request_sender(), sites));
 }

@@ -18,6 +18,8 @@ class PumpClient {
   const client::TimeBounds& get_accept_time() const { return accept_time_; }
   /// `request` has `method` and its parameters. The node may delay its reply by `wait_time`.
   Json call_method(const Json& request, std::chrono::seconds wait_time = {});
+  /// Pipelines `requests`, so that the node stores them in few commits.
+  std::vector<client::Reply<Json>> send_requests(const std::vector<Json>& requests);
   client::RequestSender get_request_sender() {
     return [this](const Json& request) { return call_method(request); };
   }

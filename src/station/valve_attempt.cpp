@@ -5,7 +5,8 @@
 namespace fieldmesh::station {
 namespace {
 
-/// A valve that opens at once ends early by its open's expiry, so only a retry waits for long.
+/// A valve that opens at once ends early by its open's expiry, so only the retry of an expired
+/// open waits for long.
 constexpr std::chrono::seconds kMinAttemptExpiry{3};
 constexpr std::chrono::seconds kFirstAttemptExpiry{10};
 constexpr std::chrono::seconds kRetryExpiry{60};
@@ -16,36 +17,59 @@ constexpr int kDriftDivisor = 5000;
 /// A valve counts as watered if it lacks no more than this, or a tenth of its step.
 constexpr std::chrono::seconds kToleratedShortfall{20};
 
-WateringResult classify_outcome(ValveOutcome outcome, ValveAssessment& assessment) {
-  switch (outcome) {
-    case ValveOutcome::kNone:
-    case ValveOutcome::kUncertain:
-    case ValveOutcome::kApplied:
-      assessment.is_in_progress = true;
-      return WateringResult::kUnknown;
-    case ValveOutcome::kElapsed:
-      return WateringResult::kWatered;
-    case ValveOutcome::kInterrupted:
-      assessment.is_retryable = true;
-      return WateringResult::kInterrupted;
-    case ValveOutcome::kAbandoned:
-      return WateringResult::kInterrupted;
-    case ValveOutcome::kCancelled:
-    case ValveOutcome::kPrecedesOtherPump:
-      return WateringResult::kOverridden;
-    case ValveOutcome::kExpired:
-    case ValveOutcome::kPrecedesBoot:
-    case ValveOutcome::kVersionConflict:
-      assessment.is_retryable = true;
-      return WateringResult::kMissed;
-    case ValveOutcome::kRefused:
-      return WateringResult::kMissed;
-    case ValveOutcome::kUnknown:
-      assessment.is_retryable = true;
-      return WateringResult::kUnknown;
-    default:
-      return WateringResult::kUnknown;
+/// What a valve's commands show about one batch.
+struct BatchHistory {
+  const Command* last_open = nullptr;
+  bool has_interruption = false;
+  // These three concern the commands of others after `last_open`.
+  bool has_close = false;
+  bool has_applied_open = false;
+  bool has_pending_open = false;
+};
+
+/// Also sets the fields of `assessment` that do not depend on the events.
+BatchHistory scan_history(std::string_view batch_prefix, std::span<const Command> commands,
+                          ValveAssessment& assessment) {
+  BatchHistory history;
+  for (const Command& command : commands) {
+    const ValveCommandStatus status = make_valve_status(command);
+    const ValveOutcome outcome = get_latest_outcome(command);
+    const bool is_open = status.command.action == ValveAction::kOpen;
+    const bool is_own = command.request_id.starts_with(batch_prefix);
+    const bool is_applied = outcome == ValveOutcome::kApplied || is_end_of_opening(outcome);
+    if (is_own && is_open) {
+      history = {&command, history.has_interruption || outcome == ValveOutcome::kInterrupted};
+      ++assessment.attempt_count;
+      assessment.has_expired_attempt = outcome == ValveOutcome::kExpired;
+      if (is_without_effect(status.state)) continue;
+      assessment.needs_close = !is_end_of_opening(outcome);
+      assessment.min_retry_time = status.command.expiry + kAcceptanceMargin + 1s +
+                                  status.command.duration * 2 / kDriftDivisor;
+      continue;
+    }
+    if (is_without_effect(status.state)) continue;
+    // Another client's command that is still queued can expire, or be cancelled.
+    if (is_applied || is_own) assessment.needs_close = false;
+    history.has_close |= !is_open;
+    history.has_applied_open |= is_open && is_applied;
+    history.has_pending_open |= is_open && is_outcome_pending(outcome);
   }
+  return history;
+}
+
+/// Returns the result that the last open gives by itself.
+WateringResult classify_open(const Command& open, ValveAssessment& assessment) {
+  const ValveOutcome outcome = get_latest_outcome(open);
+  const ValveCommandState state = make_valve_status(open).state;
+  assessment.is_open = outcome == ValveOutcome::kApplied;
+  assessment.is_in_progress = assessment.is_open || is_outcome_pending(outcome);
+  // The controller has had a duplicate's request id from a lost disk, so that open may have run.
+  const bool has_not_run = is_without_effect(state) && state != ValveCommandState::kDuplicate;
+  assessment.is_retryable =
+      has_not_run || outcome == ValveOutcome::kInterrupted || outcome == ValveOutcome::kUnknown;
+  if (has_not_run) return WateringResult::kMissed;
+  if (outcome == ValveOutcome::kElapsed) return WateringResult::kWatered;
+  return is_end_of_opening(outcome) ? WateringResult::kInterrupted : WateringResult::kUnknown;
 }
 
 }  // namespace
@@ -56,59 +80,53 @@ ValveOutcome get_latest_outcome(const Command& command) {
 }
 
 std::string make_batch_prefix(const ProgramRun& run, std::size_t batch_index) {
-  return fmt::format("{}{}/", run.get_request_prefix(), batch_index);
+  return fmt::format("{}{}/", run.request_prefix, batch_index);
 }
 
 ValveAssessment assess_valve(const ProgramRun& run, std::size_t batch_index,
-                             std::span<const Command> history) {
+                             std::span<const Command> history, const RunEvents& events) {
   const RunBatch& batch = run.batches.at(batch_index);
-  const std::string run_prefix = run.get_request_prefix();
-  const std::string batch_prefix = make_batch_prefix(run, batch_index);
-  ValveAssessment assessment;
-  const Command* last_open = nullptr;
-  bool is_overridden = false;
-  bool has_interruption = false;
-  bool has_failsafe = false;
-  for (const Command& command : history) {
-    const ValveCommandStatus status = make_valve_status(command);
-    const bool is_open = status.command.action == ValveAction::kOpen;
-    has_failsafe |= is_open && get_latest_outcome(command) == ValveOutcome::kAbandoned;
-    if (is_open && command.request_id.starts_with(batch_prefix)) {
-      last_open = &command;
-      ++assessment.attempt_count;
-      has_interruption |= get_latest_outcome(command) == ValveOutcome::kInterrupted;
-    } else if (command.request_id.starts_with(run_prefix)) {
-      // A cancel of an earlier step's open counts as a close.
-      is_overridden |= is_open && command.valve_outcome == ValveOutcome::kCancelled;
-    } else if (!is_open || (last_open && !is_without_effect(status.state))) {
-      is_overridden = true;
-    }
-  }
-  assessment.is_retryable = !last_open;
-  if (last_open) assessment.result = classify_outcome(get_latest_outcome(*last_open), assessment);
+  ValveAssessment assessment{.is_retryable = true};
+  const auto [last_open, has_interruption, has_close, has_applied_open, has_pending_open] =
+      scan_history(make_batch_prefix(run, batch_index), history, assessment);
+  if (last_open) assessment.result = classify_open(*last_open, assessment);
   if (last_open && assessment.result == WateringResult::kWatered) {
     const std::chrono::seconds duration = batch.end - batch.begin;
     const auto shortfall = duration - make_valve_status(*last_open).command.duration;
     if (has_interruption || shortfall > std::max(kToleratedShortfall, duration / 10))
       assessment.result = WateringResult::kPartial;
-  } else if (is_overridden) {
-    return {.result = WateringResult::kOverridden, .attempt_count = assessment.attempt_count};
-  } else if (has_failsafe && assessment.is_retryable) {
-    // The fail-safe may stand for a lost close, so no open of this run may follow it.
+    return assessment;
+  }
+  if (has_interruption && assessment.result == WateringResult::kMissed)
+    assessment.result = WateringResult::kInterrupted;
+  // Any event since the start forbids an open, but only one before the batch's end explains it.
+  const auto is_in_batch = [&batch](const auto& time) { return time && *time < batch.end; };
+  const bool is_replaced = has_close || has_applied_open;
+  if (is_in_batch(events.operator_close) ||
+      (has_applied_open && is_in_batch(events.operator_open))) {
+    assessment.result = WateringResult::kOverridden;
+    assessment.is_in_progress &= !is_replaced;
+  } else if (is_in_batch(events.foreign_movement)) {
+    assessment.result = WateringResult::kInterrupted;
+    assessment.is_in_progress &= !is_replaced;
+  } else if (has_applied_open && assessment.is_open) {
+    // It stays in progress, because the report of an end before that open may still arrive.
+    assessment.result = WateringResult::kInterrupted;
+  }
+  assessment.is_retryable &= !events.operator_close && !events.foreign_movement && !is_replaced;
+  if (has_pending_open && assessment.is_retryable) {
     assessment.is_retryable = false;
-    assessment.result = WateringResult::kInterrupted;
-  } else if (has_interruption && assessment.result == WateringResult::kMissed) {
-    assessment.result = WateringResult::kInterrupted;
+    assessment.is_in_progress = true;
   }
   return assessment;
 }
 
 std::optional<ValveCommand> plan_open(std::chrono::milliseconds remaining,
-                                      std::size_t attempt_count) {
+                                      bool has_expired_attempt) {
   const auto available = std::chrono::floor<std::chrono::seconds>(remaining - kAcceptanceMargin -
                                                                   remaining / kDriftDivisor);
   const std::chrono::seconds expiry = std::clamp(
-      available / 8, kMinAttemptExpiry, attempt_count == 0 ? kFirstAttemptExpiry : kRetryExpiry);
+      available / 8, kMinAttemptExpiry, has_expired_attempt ? kRetryExpiry : kFirstAttemptExpiry);
   if (available - expiry < 2s) return std::nullopt;
   return ValveCommand{
       .action = ValveAction::kOpen, .duration = available - expiry, .expiry = expiry};

@@ -144,9 +144,7 @@ class RunChecker:
         """P4. A pause ends the run like a close of every valve."""
         for opening in self.list_run_openings():
             for close in self.list_closes(opening.sample["node"], opening.end_s):
-                # docs/limits.md: nothing can reveal an undelivered close that a rollback removes.
                 is_stored = close["node"] == self.pump and "reply_s" in close
-                is_stored &= not self.history.has_lost_disk(self.pump, close["t"], opening.start_s)
                 if close["t"] > self.start_s and (
                     opening.end_s > close.get("applied_s", math.inf)
                     or (is_stored and opening.earliest_s > close["reply_s"] + MAX_TRANSIT_S)
@@ -155,19 +153,17 @@ class RunChecker:
             if any(opening.earliest_s > pause["reply_s"] + MAX_TRANSIT_S for pause in self.pauses):
                 yield Violation("P4", "opened after the program's pause", opening.sample)
             losses = self.history.list_restarts(self.pump, self.start_s, opening.earliest_s)
-            if any(f["disk"] != "keep" and f["t"] + MAX_TRANSIT_S < opening.earliest_s
-                   for f in losses):
+            if any(f["disk"] != "keep" and f["t"] < opening.earliest_s for f in losses):
                 yield Violation("P4", "opened after the pump has lost its disk", opening.sample)
 
     def check_final_results(self) -> Iterator[Violation]:
-        """On one disk, a final result stays, but a loss that shows later withdraws `missed`."""
+        """On one disk, a final result stays."""
         for previous, report in pairwise(self.reports):
             if self.history.has_lost_disk(self.pump, previous["request_s"], report["t"]):
                 continue
             for before, after in zip(previous["batches"], report["batches"]):
                 for old, new in zip(before["results"], after["results"]):
-                    is_withdrawn = self.has_lost_disk and (old[1], new[1]) == ("missed", "unknown")
-                    if old[1] not in PENDING_RESULTS and old != new and not is_withdrawn:
+                    if old[1] not in PENDING_RESULTS and old != new:
                         yield Violation("program_result", f"{old} became {new}", report)
 
     def is_true_result(self, batch: Event, controller: int, result: str) -> bool:

@@ -298,6 +298,7 @@ TEST_F(FailoverTest, ProgramDoesNotOpenAValveThatAStandbyHasClosedDuringItsRun) 
   run_for(10s);
   EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
   controller.restart_node();
+  run_for(10s);
   pump.restart_node();
   run_for(1min);
   EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
@@ -305,7 +306,7 @@ TEST_F(FailoverTest, ProgramDoesNotOpenAValveThatAStandbyHasClosedDuringItsRun) 
   EXPECT_EQ(run_program_open(later_start), ValveOutcome::kApplied);
 }
 
-TEST_F(FailoverTest, ProgramWaitsForTheReportOfAStandbysCloseInAnEarlierBoot) {
+TEST_F(FailoverTest, ProgramNeedsNoReportOfAStandbysCloseInAnEarlierBoot) {
   const WallTime start = environment.get_wall_time();
   close_at_standby();
   controller.restart_node();
@@ -313,11 +314,7 @@ TEST_F(FailoverTest, ProgramWaitsForTheReportOfAStandbysCloseInAnEarlierBoot) {
   path.settings.drop_filter = [](const Datagram& datagram) {
     return datagram.has_type(SegmentType::kUpValve);
   };
-  EXPECT_EQ(run_program_open(start), ValveOutcome::kNone);
-  path.settings.drop_filter = {};
-  run_for(2min);
-  EXPECT_EQ(pump.disk.pump_store.list_valve_commands(kControllerId, 1).at(0).valve_outcome,
-            ValveOutcome::kPrecedesOtherPump);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
   EXPECT_EQ(controller.valve_open_count, 0U);
 }
 
@@ -327,7 +324,6 @@ TEST_F(FailoverTest, ProgramDoesNotOpenAfterALostDiskThatMayHoldAStandbysClose) 
   close_at_standby();
   replace_disk(controller);
   run_for(1min);
-  // A program reports kPrecedesOtherPump as an operator's close, which raises no alarm.
   EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesBoot);
   EXPECT_EQ(controller.valve_open_count, 0U);
   EXPECT_EQ(run_program_open(environment.get_wall_time()), ValveOutcome::kApplied);
@@ -335,6 +331,7 @@ TEST_F(FailoverTest, ProgramDoesNotOpenAfterALostDiskThatMayHoldAStandbysClose) 
 
 TEST_F(FailoverTest, ProgramOpensAfterARestartThatFollowsAStandbysCloseBeforeItsRun) {
   close_at_standby();
+  path.unreachable_ids = {};
   run_for(1min);
   const WallTime start = environment.get_wall_time();
   controller.restart_node();
@@ -377,15 +374,11 @@ TEST_F(ProgramRollbackTest, StandbysCloseBeforeTheRunDoesNotHideALostClose) {
   EXPECT_EQ(controller.valve_open_count, 0U);
 }
 
-TEST_F(ProgramRollbackTest, OpenWaitsForTheRefillOfARestartedController) {
+TEST_F(ProgramRollbackTest, OpenNeedsNoRefillOfARestartedController) {
   const WallTime start = roll_back_over_close();
   controller.restart_node();
   run_for(10s);
-  EXPECT_EQ(run_program_open(start), ValveOutcome::kNone);
-  path.settings.drop_filter = {};
-  run_for(2min);
-  EXPECT_EQ(pump.disk.pump_store.list_valve_commands(kControllerId, 1).at(0).valve_outcome,
-            ValveOutcome::kPrecedesOtherPump);
+  EXPECT_EQ(run_program_open(start), ValveOutcome::kPrecedesOtherPump);
   EXPECT_EQ(controller.valve_open_count, 0U);
 }
 
@@ -393,13 +386,21 @@ TEST_F(FailoverTest, ValveQueriesOfTheOwnerDoNotPostponeItsPage) {
   send_readings(1);
   const WallTime start = environment.get_wall_time();
   path.settings.drop_filter = [](const Datagram& datagram) {
-    return datagram.has_type(SegmentType::kDownControl) || datagram.is_receipt;
+    return datagram.has_type(SegmentType::kDownControl) || datagram.is_receipt ||
+           datagram.has_type(SegmentType::kValveStatus);
   };
   controller.restart_node();
   run_for(10s);
   EXPECT_EQ(run_program_open(start), ValveOutcome::kNone);
-  path.settings.drop_filter = {};
+  // The owner keeps asking, because no status arrives.
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kValveStatus);
+  };
+  controller.send_messages(1);
   run_for(5min);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 2));
+  path.settings.drop_filter = {};
+  run_for(2min);
   EXPECT_EQ(controller.valve_open_count, 1U);
   EXPECT_EQ(get_standby_id(), kNoNode);
 }

@@ -1,1 +1,1 @@
-fieldmesh_add_test(station LINK fieldmesh::station)
+fieldmesh_add_test(station LINK fieldmesh::station test_support)

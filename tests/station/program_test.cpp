@@ -43,20 +43,27 @@ TEST(ProgramCalendarTest, DaysAreLocal) {
 
 TEST(ProgramRunTest, OnlyABootOfTheHostReadsTheWallClock) {
   const WallTime start = parse_test_time("2027-01-11");
-  ProgramRun run{.occurrence = {"", start}, .history_begin = start};
+  ProgramRun run{.occurrence = {"", start}};
   EXPECT_EQ(run.update_clocks({start + 5s, 1, 100s}), 5s);
   EXPECT_EQ(run.update_clocks({start + 3h, 1, 200s}), 105s);
   EXPECT_EQ(run.update_clocks({start - 1h, 1, 300s}), 205s);
-  EXPECT_EQ(run.history_begin, start - 1h - 205s);
   run = parse_run(serialize_run(run));
   EXPECT_EQ(run.update_clocks({start - 24h, 2, 10s}), 3min);
   EXPECT_EQ(run.update_clocks({start + 10min, 3, 10s}), 10min);
 }
 
+TEST(ProgramRunTest, BootAfterACorrectionOfTheClockKeepsTheElapsedTime) {
+  const WallTime start = parse_test_time("2027-01-11");
+  ProgramRun run{.occurrence = {"", start}};
+  run.update_clocks({start, 1, 100s});
+  EXPECT_EQ(run.update_clocks({start + 1h + 30s, 1, 130s}), 30s);
+  EXPECT_EQ(parse_run(serialize_run(run)).update_clocks({start + 1h + 50s, 2, 10s}), 50s);
+}
+
 TEST(ValveAttemptTest, LatestOpenEndsWithinItsBatch) {
   for (std::chrono::milliseconds remaining = -2s; remaining < 23h; remaining += 997ms) {
-    for (const std::size_t attempt_count : {0, 1}) {
-      const auto open = plan_open(remaining, attempt_count);
+    for (const bool has_expired_attempt : {false, true}) {
+      const auto open = plan_open(remaining, has_expired_attempt);
       ASSERT_TRUE(open || remaining < 7s);
       if (!open) continue;
       ASSERT_TRUE(open->is_valid());
@@ -78,51 +85,61 @@ class ValveAssessmentTest : public testing::Test {
   void add_own_open(ValveOutcome outcome, std::size_t batch_index = 1) {
     add_command(ValveAction::kOpen, outcome, make_batch_prefix(run_, batch_index) + "2/0");
   }
-  ValveAssessment assess_history() const { return assess_valve(run_, 1, history_); }
+  ValveAssessment assess_history(const RunEvents& events = {}) const {
+    return assess_valve(run_, 1, history_, events);
+  }
 
-  ProgramRun run_{.program_name = "night",
+  ProgramRun run_{.request_prefix = "program/night/start/",
                   .batches = {{.begin = 0s, .end = 600s}, {.begin = 600s, .end = 1200s}}};
   std::vector<Command> history_;
 };
 
-TEST_F(ValveAssessmentTest, OnlyAMissOrARestartIsRetried) {
+TEST_F(ValveAssessmentTest, OnlyAMissOrARestartIsRetriedAndNoneAfterAnEvent) {
   using enum ValveOutcome;
   const std::set<ValveOutcome> retried{kExpired,         kInterrupted,  kUnknown,
-                                       kVersionConflict, kPrecedesBoot, kLateInterrupted};
+                                       kVersionConflict, kPrecedesBoot, kLateInterrupted,
+                                       kRefused,         kCancelled,    kPrecedesOtherPump};
   for (int value = 0; value <= to_underlying(kLateAbandoned); ++value) {
     const auto outcome = static_cast<ValveOutcome>(value);
     history_.clear();
     add_own_open(outcome);
     EXPECT_EQ(assess_history().is_retryable, retried.contains(outcome)) << value;
+    EXPECT_NE(assess_history().result, WateringResult::kOverridden) << value;
+    EXPECT_FALSE(assess_history({.operator_close = 0s}).is_retryable) << value;
+    EXPECT_FALSE(assess_history({.foreign_movement = 0s}).is_retryable) << value;
     add_command(ValveAction::kClose, kNone, "");
     EXPECT_FALSE(assess_history().is_retryable) << value;
   }
 }
 
-TEST_F(ValveAssessmentTest, CloseOrCancelInAnEarlierStepHolds) {
-  add_own_open(ValveOutcome::kElapsed, 0);
-  EXPECT_TRUE(assess_history().is_retryable);
-  add_command(ValveAction::kClose, ValveOutcome::kApplied, "operator");
-  EXPECT_EQ(assess_history().result, WateringResult::kOverridden);
-  history_.clear();
-  add_own_open(ValveOutcome::kCancelled, 0);
-  EXPECT_EQ(assess_history().result, WateringResult::kOverridden);
+TEST_F(ValveAssessmentTest, OnlyAnOperatorsCommandBeforeTheEndOverrides) {
+  EXPECT_TRUE(assess_history({.operator_open = 10s}).is_retryable);
+  EXPECT_EQ(assess_history({.operator_close = 10s}).result, WateringResult::kOverridden);
+  EXPECT_EQ(assess_history({.operator_close = 1200s}).result, WateringResult::kMissed);
+  EXPECT_EQ(assess_history({.foreign_movement = 10s}).result, WateringResult::kInterrupted);
+  add_own_open(ValveOutcome::kInterrupted);
+  add_command(ValveAction::kOpen, ValveOutcome::kApplied, "operator");
+  EXPECT_EQ(assess_history({.operator_open = 700s}).result, WateringResult::kOverridden);
+  EXPECT_EQ(assess_history({.operator_open = 1300s}).result, WateringResult::kInterrupted);
 }
 
-TEST_F(ValveAssessmentTest, FailsafeOfAnEarlierOpenPreventsLaterOpens) {
-  for (const ValveOutcome outcome : {ValveOutcome::kAbandoned, ValveOutcome::kLateAbandoned}) {
-    for (const std::string& request_id : {make_batch_prefix(run_, 0) + "2/0", std::string()}) {
-      history_.clear();
-      add_command(ValveAction::kOpen, outcome, request_id);
-      EXPECT_FALSE(assess_history().is_retryable) << request_id;
-      EXPECT_EQ(assess_history().result, WateringResult::kInterrupted) << request_id;
-      // An open that preceded the report stays in progress, so that a pause closes it.
-      add_own_open(ValveOutcome::kApplied);
-      EXPECT_TRUE(assess_history().is_in_progress) << request_id;
-      history_.back().valve_outcome = ValveOutcome::kInterrupted;
-      EXPECT_FALSE(assess_history().is_retryable) << request_id;
-    }
+TEST_F(ValveAssessmentTest, StopClosesUntilAnotherCommandIsApplied) {
+  add_own_open(ValveOutcome::kApplied);
+  for (const ValveOutcome outcome :
+       {ValveOutcome::kExpired, ValveOutcome::kCancelled, ValveOutcome::kNone}) {
+    add_command(ValveAction::kOpen, outcome, "operator");
+    EXPECT_TRUE(assess_history({.operator_open = 700s}).needs_close);
+    EXPECT_TRUE(assess_history({.operator_open = 700s}).is_in_progress);
   }
+  history_.back().valve_outcome = ValveOutcome::kApplied;
+  EXPECT_FALSE(assess_history({.operator_open = 700s}).needs_close);
+}
+
+TEST_F(ValveAssessmentTest, OnlyAnExpiredOpenGetsALongExpiry) {
+  add_own_open(ValveOutcome::kInterrupted);
+  EXPECT_EQ(plan_open(10min, assess_history().has_expired_attempt).value().expiry, 10s);
+  add_own_open(ValveOutcome::kExpired);
+  EXPECT_EQ(plan_open(10min, assess_history().has_expired_attempt).value().expiry, 60s);
 }
 
 TEST_F(ValveAssessmentTest, ResumedValveIsPartial) {

@@ -32,6 +32,9 @@ Json parse_step_argument(const std::string& text) {
 }
 
 std::string format_program(const Json& program) {
+  if (program.contains("error"))
+    return fmt::format("{}: {}; {}", get_text(program, "name"),
+                       program.at("paused") ? "paused" : "cannot run", get_text(program, "error"));
   const Json& next = program.at("next_start_local");
   return fmt::format("{}: {} {} on {}; {}", get_text(program, "name"), get_text(program, "start"),
                      get_text(program, "time_zone"),
@@ -118,8 +121,10 @@ void run_program_preview(const ProgramOptions& options, const PumpDirectory& dir
 
 void run_program_list(const ProgramOptions& /*options*/, const PumpDirectory& directory,
                       Output& output) {
-  print_list(ProgramRequests(directory, std::make_shared<SiteIndex>()).list_programs(), "programs",
-             format_program, output);
+  const Json result = ProgramRequests(directory, std::make_shared<SiteIndex>()).list_programs();
+  print_list(result, "programs", format_program, output);
+  for (const Json& program : result.at("unreadable_programs"))
+    std::cerr << fmt::format("warning: {}\n", format_program(program));
   warn_without_scheduler(directory);
 }
 

@@ -251,8 +251,10 @@ void ControllerTransport::send_next_segment() {
   if (!session_.is_open()) {
     session_.send_hello();
   } else if (is_valve_status_due()) {
-    session_.send_segment(SegmentType::kValveStatus, {},
-                          encode_status_payload(valve_.take_status()), SegmentPriority::kExpedited);
+    ValveStatus status = valve_.take_status();
+    status.has_standby = !standbys_.empty();
+    session_.send_segment(SegmentType::kValveStatus, {}, encode_status_payload(status),
+                          SegmentPriority::kExpedited);
   } else if (receiver_.is_status_due() && !is_page_next()) {
     sender_.send_keepalive(SegmentPriority::kExpedited);
   } else if (const auto echo = std::exchange(ping_timestamp_, std::nullopt)) {

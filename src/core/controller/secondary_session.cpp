@@ -39,6 +39,7 @@ void SecondarySession::handle_segment(NodeId origin, ByteView segment) {
   const auto header = parse_down_header(segment);
   if (!header || header->has_message_id() || !session_.is_open()) return;
   const auto payload = open_down_segment(context_.crypto, session_.get_keys(), {}, segment);
+  if (payload) standby_disk_generation_ = offered_disk_generation_;
   if (payload && type == SegmentType::kDownValve) return handle_valve_segment(*payload);
   const auto control = payload ? parse_down_control(*payload) : std::nullopt;
   if (!control || !control->range_request) return;
@@ -67,10 +68,12 @@ void SecondarySession::handle_reply(ByteView segment) {
       outbox_.set_clock_origin(*time);
     }
   }
-  if (is_on_standby() || is_preparing_ || standby_disk_generation_) {
-    // The standby's lost disk may have held an undelivered close.
-    const auto generation = std::exchange(standby_disk_generation_, offer->disk_generation);
-    if (generation && generation != offer->disk_generation) valve_.abandon_opening();
+  if (is_on_standby() || is_preparing_ || standby_disk_generation_)
+    offered_disk_generation_ = offer->disk_generation;
+  // The standby's lost disk may have held an undelivered close.
+  if (standby_disk_generation_ && standby_disk_generation_ != offer->disk_generation) {
+    standby_disk_generation_.reset();
+    valve_.abandon_opening();
   }
   // Only the whole inventory tells a former pump where its awaited messages have gone.
   ranges_.start_session({.id = offer->resume_point.id});
@@ -92,7 +95,7 @@ void SecondarySession::handle_valve_change() {
 
 void SecondarySession::handle_receipt(NodeId origin, const Receipt& receipt) {
   if (origin != context_.pump_id || !session_.is_open() || is_preparing_) return;
-  ranges_.handle_receipt(receipt);
+  if (ranges_.handle_receipt(receipt)) standby_disk_generation_ = offered_disk_generation_;
   check_progress();
 }
 
@@ -341,6 +344,7 @@ void SecondarySession::end_exchange(bool is_complete) {
   if (!std::exchange(is_preparing_, false)) record_result(is_complete);
   refused_serial_.reset();
   standby_disk_generation_.reset();
+  offered_disk_generation_.reset();
   session_.reset_session();
   outbox_.set_standby_id(kNoNode);
   context_.pump_id = kNoNode;

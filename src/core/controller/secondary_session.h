@@ -145,7 +145,10 @@ class SecondarySession final : private ControlSource {
   Instant standby_switch_at_{};
   /// ValveRequest::serial of an unanswered request of a pump that is no standby.
   std::optional<std::uint64_t> refused_serial_;
-  /// The disk generation in the current standby's last session.
+  /// The disk generation in the current standby's last handshake. A standby stores it only with the
+  /// session's first segment, and until then offers another after each restart.
+  std::optional<DiskGeneration> offered_disk_generation_;
+  /// That of its last session in which it has answered a segment.
   std::optional<DiskGeneration> standby_disk_generation_;
   StaticVector<LeftStandby, kMaxStandbyCount> left_standbys_;
   std::uint32_t answer_count_ = 0;

@@ -4,11 +4,14 @@
 #include <tuple>
 
 #include "core/transport/field_codec.h"
+#include "core/valve/valve_segment.h"
 
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kProgressVersion = 1;
+constexpr std::uint8_t kProgressVersion = 2;
+/// Stored records may have this version, which has no movement count.
+constexpr std::uint8_t kUncountedProgressVersion = 1;
 
 RequestTag parse_report_tag(ByteView payload) {
   const auto report = parse_valve_report(payload);
@@ -18,11 +21,9 @@ RequestTag parse_report_tag(ByteView payload) {
 }  // namespace
 
 ValveLog::ValveLog(const TransportContext& context, MessageStore& store, Outbox& outbox)
-    : context_(context),
-      store_(store),
-      outbox_(outbox),
-      progress_(parse_progress(store.get_valve_record())),
-      report_end_(store.get_outbox_range().end) {}
+    : context_(context), store_(store), outbox_(outbox), report_end_(store.get_outbox_range().end) {
+  load_progress();
+}
 
 bool ValveLog::has_request_tag(RequestTag tag) const {
   const auto has_tag = [tag](const UnstoredCommand& command) {
@@ -35,6 +36,7 @@ bool ValveLog::has_request_tag(RequestTag tag) const {
 void ValveLog::record_command(NodeId pump_id, const ValveReport& report) {
   run_timers();  // The end of the previous opening precedes this command.
   unstored_commands_.push_back_evicting({pump_id, report});
+  count_movement(1);
   if (report.action == ValveAction::kOpen) {
     opened_by_ = report.command_id;
     opening_end_ = ValveOutcome::kNone;
@@ -45,7 +47,14 @@ void ValveLog::record_command(NodeId pump_id, const ValveReport& report) {
 
 void ValveLog::record_end(ValveOutcome outcome) {
   opening_end_ = outcome;
+  if (outcome == ValveOutcome::kAbandoned) count_movement(kFailsafeMovementCount);
   deadline_ = Instant{};
+}
+
+void ValveLog::count_movement(std::uint16_t count) {
+  movement_count_ = static_cast<std::uint16_t>(movement_count_ + count);
+  is_count_saved_ = false;
+  moved_at_ = context_.clock.get_time();
 }
 
 void ValveLog::run_timers() {
@@ -56,15 +65,27 @@ void ValveLog::run_timers() {
   // The next boot would report a restart instead. A failed write is repeated with the report.
   if (is_stored && deadline_ != kNever && opening_end_ != ValveOutcome::kNone)
     std::ignore = save_unqueued_end(opening_end_);
+  if (!is_count_saved_ && !save_progress(progress_)) deadline_ = now + kValveReportRetryInterval;
 }
 
-ValveLog::ReportProgress ValveLog::parse_progress(ByteView record) {
-  Reader reader(record);
-  if (reader.read_u8() != kProgressVersion) return {};
-  ReportProgress progress{InboxCursor{reader.read_u64()}};
-  if (reader.get_remaining_size() > 1) progress.open_command = read_message_id(reader);
-  if (reader.get_remaining_size() > 0) progress.unqueued_end = ValveOutcome{reader.read_u8()};
-  return progress;
+void ValveLog::load_progress() {
+  Reader reader(store_.get_valve_record());
+  const std::uint8_t version = reader.read_u8();
+  if (version == kProgressVersion || version == kUncountedProgressVersion) {
+    progress_.cursor = InboxCursor{reader.read_u64()};
+    if (version == kProgressVersion) movement_count_ = reader.read_u16();
+    if (reader.get_remaining_size() > 1) progress_.open_command = read_message_id(reader);
+    if (reader.get_remaining_size() > 0) progress_.unqueued_end = ValveOutcome{reader.read_u8()};
+  }
+  // The previous boot may have ended between the record of a command and that of its count.
+  InboxCursor cursor = progress_.cursor;
+  while (const auto message = store_.read_inbox(cursor)) {
+    cursor = message->cursor;
+    if (message->kind != MessageKind::kValve) continue;
+    ++movement_count_;
+    is_count_saved_ = false;
+    return;
+  }
 }
 
 bool ValveLog::store_commands() {
@@ -122,11 +143,15 @@ bool ValveLog::save_unqueued_end(ValveOutcome outcome) {
 bool ValveLog::save_progress(const ReportProgress& progress) {
   ValveRecord record;
   Writer writer(record);
-  writer.write_u8(kProgressVersion).write_u64(to_underlying(progress.cursor));
+  writer.write_u8(kProgressVersion)
+      .write_u64(to_underlying(progress.cursor))
+      .write_u16(movement_count_);
   if (progress.open_command) writer.write_bytes(encode_message_id(*progress.open_command));
   if (progress.unqueued_end != ValveOutcome::kNone)
     writer.write_u8(to_underlying(progress.unqueued_end));
-  return store_.save_valve_record(record);
+  if (!store_.save_valve_record(record)) return false;
+  is_count_saved_ = true;
+  return true;
 }
 
 }  // namespace fieldmesh

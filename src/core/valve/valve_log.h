@@ -22,6 +22,10 @@ class ValveLog {
     return deadline_ == kNever && outbox_.get_pump_position() >= report_end_;
   }
 
+  /// See ValveStatus::movement_count and ValveStatus::moved_at.
+  std::uint16_t get_movement_count() const { return movement_count_; }
+  Instant get_movement_time() const { return moved_at_; }
+
   /// The valve has applied a command of `pump_id`.
   void record_command(NodeId pump_id, const ValveReport& report);
   /// The last opening has ended without a command.
@@ -46,7 +50,8 @@ class ValveLog {
     ValveReport report;
   };
 
-  static ReportProgress parse_progress(ByteView record);
+  void load_progress();
+  void count_movement(std::uint16_t count);
   /// Each of these returns false if a write has failed.
   [[nodiscard]] bool store_commands();
   [[nodiscard]] bool queue_reports();
@@ -58,6 +63,10 @@ class ValveLog {
   MessageStore& store_;
   Outbox& outbox_;
   ReportProgress progress_;
+  /// It is saved with `progress_`, so a report costs no further write.
+  std::uint16_t movement_count_ = 0;
+  bool is_count_saved_ = true;
+  Instant moved_at_{};
   /// The latest commands that the flash has refused, oldest first.
   StaticVector<UnstoredCommand, 8> unstored_commands_;
   /// The last command that opened the valve in this boot, and the argument of its record_end().

@@ -8,6 +8,7 @@ namespace {
 constexpr std::uint8_t kHasDeliveredReports = 0x01;
 constexpr std::uint8_t kHasOpening = 0x02;
 constexpr std::uint8_t kIsSecondary = 0x04;
+constexpr std::uint8_t kHasStandby = 0x08;
 
 std::chrono::milliseconds round_up(Duration duration) {
   return std::chrono::ceil<std::chrono::milliseconds>(duration);
@@ -53,7 +54,11 @@ Payload encode_status_payload(const ValveStatus& status) {
       .write_bytes(encode_valve_version(status.version))
       .write_bytes(encode_instant(status.time))
       .write_bytes(encode_instant(Instant{round_up(status.barrier.time_since_epoch())}))
+      .write_u16(status.movement_count)
+      .write_bytes(encode_instant(Instant{round_up(status.moved_at.time_since_epoch())}))
+      .write_u32(to_underlying(status.pump_position))
       .write_u8(static_cast<std::uint8_t>(
+          (status.has_standby ? kHasStandby : 0) |
           (status.has_delivered_reports ? kHasDeliveredReports : 0) |
           (status.opening ? kHasOpening : 0) | (status.is_secondary ? kIsSecondary : 0)));
   if (const auto& opening = status.opening) {
@@ -71,10 +76,17 @@ Payload encode_status_payload(const ValveStatus& status) {
 
 std::optional<ValveStatus> parse_status_payload(ByteView bytes) {
   Reader reader(bytes);
-  ValveStatus status{reader.read_u64(), read_valve_version(reader), read_instant(reader),
-                     read_instant(reader)};
+  ValveStatus status{reader.read_u64(),
+                     read_valve_version(reader),
+                     read_instant(reader),
+                     read_instant(reader),
+                     reader.read_u16(),
+                     read_instant(reader),
+                     SequenceNumber{reader.read_u32()}};
   const std::uint8_t flags = reader.read_u8();
-  if (flags > (kHasDeliveredReports | kHasOpening | kIsSecondary)) return std::nullopt;
+  if (flags > (kHasDeliveredReports | kHasOpening | kIsSecondary | kHasStandby))
+    return std::nullopt;
+  status.has_standby = (flags & kHasStandby) != 0;
   status.has_delivered_reports = (flags & kHasDeliveredReports) != 0;
   status.is_secondary = (flags & kIsSecondary) != 0;
   if (flags & kHasOpening) {

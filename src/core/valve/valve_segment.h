@@ -55,6 +55,9 @@ struct ValveResult {
 /// The latest ones of a boot, oldest first.
 using ValveResults = StaticVector<ValveResult, 4>;
 
+/// What a fail-safe adds to ValveStatus::movement_count. No list of results can account for it.
+inline constexpr std::uint16_t kFailsafeMovementCount = ValveResults::capacity() + 1;
+
 /// The last opening of a boot.
 struct ValveOpening {
   MessageId command_id;
@@ -75,6 +78,14 @@ struct ValveStatus {
   /// When another pump than the receiver last moved the valve. It is zero if none has in this boot,
   /// because one may have just before the boot.
   Instant barrier{};
+  /// Durable, and wraps. Each applied command of any pump adds 1; see kFailsafeMovementCount.
+  std::uint16_t movement_count = 0;
+  /// When `movement_count` last changed, or zero if that was before this boot.
+  Instant moved_at{};
+  /// Outbox::get_pump_position().
+  SequenceNumber pump_position{};
+  /// Another pump than the owner can close the valve.
+  bool has_standby = false;
   /// A pump has acknowledged each ValveReport that the controller's disk holds.
   bool has_delivered_reports = false;
   /// The receiver is not the controller's owner.

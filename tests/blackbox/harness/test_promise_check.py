@@ -393,6 +393,7 @@ OTHER_WATERING = [WATERING | {"node": 4}, WATERED | {"node": 4}]
         ([], [create_run("unknown", time_s=125)], {"program_result"}),
         ([RUN], [create_run("unknown")], {"program_waters"}),
         ([RUN], [create_run("unknown"), RESTART | dict(t=50, nodes=[2], disk="keep")], set()),
+        ([], [RESTART | dict(t=20.5, nodes=[1], disk="snapshot")], {"P4"}),
         ([], [PROGRAM_ALARM], {"program_alarm"}),
         ([IRRIGATION], [IRRIGATION | {"rows": []}], {"irrigation_export"}),
         (

@@ -138,7 +138,7 @@ def test_close_at_a_standby_outlasts_the_failover_and_stops_a_program(
 
     # The run has begun before the close, and the station only now sends its first open.
     owner.start_server()
-    assert wait_until(list_decided_results) == ["overridden"]
+    assert wait_until(list_decided_results) == ["interrupted"]
     assert not relay.call_method("valve_state")["open"]
 
 

@@ -233,10 +233,10 @@ def test_watered_valve_is_not_missed_after_an_unnoticed_rollback(
     mesh.start_nodes(PUMP)
     run_on_node(PUMP, "confirm-restore")
     station.start_server()
-    assert list_results(wait_for_finished_run(station)) == [(THIEF, "missed")]
+    assert list_results(wait_for_finished_run(station)) == [(THIEF, "unknown")]
     mesh.nodes[THIEF].send_signal(signal.SIGCONT)
     wait_until(lambda: "disk_lost" in station.get_alarms())
-    wait_until(lambda: list_results(wait_for_finished_run(station)) == [(THIEF, "unknown")])
+    assert list_results(wait_for_finished_run(station)) == [(THIEF, "unknown")]
 
 
 def test_command_line_sets_pauses_and_deletes(logs, station, run_fieldmesh):

@@ -1,0 +1,94 @@
+#include "pump/movement_tracker.h"
+
+#include <algorithm>
+
+namespace fieldmesh {
+
+void MovementTracker::handle_contact(ControllerRecord& record) {
+  if (!is_boot_unknown_) is_absent_ = false;
+  // A clock that was ahead must not cancel opens until it is reached again.
+  const WallTime now = context_.wall_clock.get_wall_time();
+  record.other_pump_command_at = std::min(record.other_pump_command_at, now);
+  record.disk_lost_at = std::min(record.disk_lost_at, now);
+}
+
+void MovementTracker::handle_page(const InventoryPage& page, ControllerRecord& record) {
+  const MessageId last = record.readings.last_ordered;
+  if (last == MessageId{}) return;
+  record.has_lost_movements |= !page.has_earlier_session;
+  // After a rollback, another series has the sequence number of the last stored message.
+  SequenceNumber begin = page.begin;
+  for (const InventoryEntry& entry : page.entries) {
+    record.has_lost_movements |=
+        entry.stream != kUnknownStream && !is_same_series(entry.stream, last.stream) &&
+        begin <= last.sequence && (entry.is_open || last.sequence < entry.end);
+    begin = entry.end;
+  }
+}
+
+void MovementTracker::handle_version(ValveVersion version, ControllerRecord& record) {
+  const ValveVersion known = record.valve.version;
+  record.has_unobserved_restart |=
+      is_absent_ && known != ValveVersion{} && known.boot != version.boot;
+  is_absent_ = is_boot_unknown_ = false;
+}
+
+void MovementTracker::handle_closed_version(ValveVersion version, ControllerRecord& record) {
+  handle_version(version, record);
+  const ValveVersion known = record.valve.version;
+  has_unlisted_movement_ |= version.counter != (known.boot == version.boot ? known.counter : 0);
+  if (known == version || known == ValveVersion{})
+    record.verified_boot_stream = context_.boot_stream;
+}
+
+void MovementTracker::handle_status(const ValveStatus& status, ControllerRecord& record) {
+  handle_version(status.version, record);
+  has_unlisted_movement_ = false;
+  const bool has_lost_movements = std::exchange(record.has_lost_movements, false);
+  const bool has_unobserved_restart = std::exchange(record.has_unobserved_restart, false);
+  const Duration boot_age = status.time.time_since_epoch();
+  if (has_lost_movements) {
+    record.disk_lost_at = record_foreign_movement(boot_age, ValveOutcome::kPrecedesBoot);
+  } else if (has_unobserved_restart && status.has_standby) {
+    record.other_pump_command_at =
+        record_foreign_movement(boot_age, ValveOutcome::kPrecedesOtherPump);
+  }
+  const auto count = static_cast<std::uint16_t>(
+      status.movement_count - std::exchange(record.valve_movement_count, status.movement_count));
+  if (!has_stored_movements(status, count)) {
+    record.other_pump_command_at =
+        record_foreign_movement(status.time - status.moved_at, ValveOutcome::kPrecedesOtherPump);
+  }
+  // The request follows the inventory, which shows the acknowledgements of earlier sessions.
+  const RangeRequest& request = record.readings.request;
+  if (request.expects_message() && request.position.sequence >= status.pump_position)
+    record.verified_boot_stream = context_.boot_stream;
+}
+
+bool MovementTracker::needs_status(const ControllerRecord& record) const {
+  return !record.has_standby_role && (has_unlisted_movement_ || record.has_lost_movements ||
+                                      record.verified_boot_stream != context_.boot_stream);
+}
+
+bool MovementTracker::has_stored_movements(const ValveStatus& status, std::uint16_t count) const {
+  for (std::size_t index = status.results.size(); count > 0 && index-- > 0;) {
+    const ValveResult& result = status.results[index];
+    if (result.outcome != ValveOutcome::kApplied) continue;
+    bool is_stored = false;
+    try_store_access(
+        [&] { is_stored = writes_.find_valve_status(controller_, result.command_id).has_value(); });
+    if (!is_stored) return false;
+    --count;
+  }
+  return count == 0;
+}
+
+WallTime MovementTracker::record_foreign_movement(Duration age, ValveOutcome outcome) {
+  const Duration min_age = std::max(age - age / 1'000'000 * kMaxClockDriftPpm, Duration{});
+  const Instant time = context_.clock.get_time() - min_age;
+  sender_.record_foreign_movement(time, outcome);
+  writes_.stage_foreign_movement(controller_, time);
+  return context_.wall_clock.get_wall_time() - std::chrono::floor<WallTime::duration>(min_age);
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,150 @@
+// What the pump requires before an open of a program's run, and what a standby must not undo.
+#include <gtest/gtest-spi.h>
+
+#include "support/transport/holder_testbed.h"
+
+namespace fieldmesh::test {
+namespace {
+
+struct ProgramProofTest : testing::Test, HolderTestbed {
+  ProgramProofTest() {
+    enable_failover({standby.identity.get_id()});
+    deliver_readings(1);
+    start = environment.now;
+    run_for(5s);
+  }
+
+  MessageId send_run_open() {
+    return pump.transport
+        ->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}, {},
+                             {.token = pump.transport->make_valve_token(),
+                              .run_start = pump.get_time() - (environment.now - start),
+                              .is_automatic = true})
+        .value();
+  }
+  bool try_run_open() {
+    const std::size_t count = controller.valve_open_count;
+    send_run_open();
+    run_for(3min);
+    return controller.valve_open_count > count;
+  }
+  void fail_over() {
+    path.unreachable_ids = {kPumpId};
+    deliver_readings(1);
+    deliver_readings(1);
+  }
+  void close_at_standby() {
+    const auto id = standby.transport->send_valve_command(kControllerId, kCloseCommand);
+    run_for(5s);
+    ASSERT_EQ(get_outcome(standby, id.value()), ValveOutcome::kApplied);
+  }
+  static ValveOutcome get_outcome(const Pump& node, MessageId id) {
+    return node.disk.pump_store.find_command(kControllerId, id).value().valve_outcome;
+  }
+
+  Pump& standby = *pumps[1];
+  Instant start;
+};
+
+TEST_F(ProgramProofTest, RestartOfTheControllerOrOfThePumpKeepsTheProof) {
+  ASSERT_TRUE(try_run_open());
+  controller.restart_node();
+  run_for(10s);
+  ASSERT_TRUE(try_run_open());
+  ASSERT_TRUE(pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1s, 10s}));
+  run_for(10s);
+  pump.restart_node();
+  EXPECT_TRUE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, CloseAtATemporaryPumpSurvivesARestart) {
+  move_controller(standby);
+  deliver_readings(1);
+  close_at_standby();
+  deliver_readings(1);
+  controller.restart_node();
+  move_controller(pump);
+  deliver_readings(1);
+  EXPECT_FALSE(try_run_open());
+  start = environment.now;
+  EXPECT_TRUE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, FailsafeEndsTheProof) {
+  ASSERT_TRUE(try_run_open());
+  move_controller(standby);
+  deliver_readings(1);
+  move_controller(pump);
+  EXPECT_FALSE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, RollbackOfTheControllerEndsTheProof) {
+  const Disk image = controller.disk;
+  deliver_readings(1);
+  replace_disk(controller, image);
+  run_for(10s);
+  EXPECT_FALSE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, RollbackWithinAFailoverDoesNotHideAStandbysClose) {
+  fail_over();
+  const Disk image = controller.disk;
+  close_at_standby();
+  replace_disk(controller, image);
+  path.unreachable_ids = {};
+  deliver_readings(1);
+  EXPECT_FALSE(try_run_open());
+}
+
+// Known issue: a pump that keeps hearing controllers cannot tell that one of them has failed over.
+TEST_F(ProgramProofTest, RollbackWithinAnUnnoticedFailoverHidesAStandbysClose) {
+  path.settings.drop_filter = drop_downward;
+  controller.send_messages(1);
+  run_for(50s);
+  const Disk image = controller.disk;
+  close_at_standby();
+  replace_disk(controller, image);
+  path.settings.drop_filter = {};
+  deliver_readings(1);
+  const bool is_opened = try_run_open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_opened), "is_opened");
+}
+
+TEST_F(ProgramProofTest, RollbackOfThePumpOverAnUndeliveredCloseWithdrawsTheOpen) {
+  const Disk image = pump.disk;
+  deliver_readings(1);
+  path.settings.drop_filter = drop_all;
+  ASSERT_TRUE(pump.transport->send_valve_command(kControllerId, kCloseCommand));
+  replace_disk(pump, image);
+  const MessageId id = send_run_open();
+  path.settings.drop_filter = {};
+  deliver_readings(1);
+  EXPECT_EQ(get_outcome(pump, id), ValveOutcome::kPrecedesOtherPump);
+  EXPECT_EQ(controller.valve_open_count, 0U);
+}
+
+TEST_F(ProgramProofTest, RestartOfAStandbyBeforeTheFailoverLeavesTheValveOpen) {
+  ASSERT_TRUE(try_run_open());
+  path.silent_ids = {kPumpId};
+  path.history.clear();
+  controller.send_messages(1);
+  run_for(40s);
+  ASSERT_EQ(path.count_segments(SegmentType::kHelloReply), 1U);
+  standby.restart_node();
+  run_for(2min);
+  ASSERT_EQ(controller.transport->get_standby_id(), standby.identity.get_id());
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(ProgramProofTest, CancelKeepsEachCloseOfAStandby) {
+  fail_over();
+  path.settings.drop_filter = drop_all;
+  ASSERT_TRUE(standby.transport->send_valve_command(kControllerId, kCloseCommand));
+  const auto id = standby.transport->send_valve_command(kControllerId, kCloseCommand);
+  ASSERT_TRUE(standby.transport->stage_valve_cancel(kControllerId, {}, {}));
+  run_for(5s);
+  EXPECT_EQ(get_outcome(standby, id.value()), ValveOutcome::kNone);
+}
+
+}  // namespace
+}  // namespace fieldmesh::test

@@ -1,0 +1,403 @@
+// Runs a program against a real controller and real pumps under seeded faults, and checks the
+// invariants of docs/programs.md against what the valve did.
+#include "pump/valve_status.h"
+#include "station/run_decider.h"
+#include "support/transport/holder_testbed.h"
+
+namespace fieldmesh::test {
+namespace {
+
+using station::WateringResult;
+using std::chrono::milliseconds;
+
+constexpr std::chrono::seconds kStepDuration{150};
+constexpr std::size_t kStepCount = 3;
+constexpr Duration kTickInterval = 500ms;
+/// A transmission of an open is valid for this long after its withdrawal.
+constexpr Duration kMaxOpenTransit = 3s;
+
+class ProgramSimulation : HolderTestbed {
+ public:
+  explicit ProgramSimulation(std::uint64_t seed) : HolderTestbed(seed), random_(seed) {
+    if (draw_chance(0.7)) enable_failover({standby_.identity.get_id()});
+    observe_commits();
+    deliver_readings(1);
+    start_ = environment.now + 60s;
+    for (std::size_t index = 0; index < kStepCount; ++index) {
+      run_.batches.push_back({.begin = kStepDuration * index,
+                              .end = kStepDuration * (index + 1),
+                              .valves = {{kControllerId}}});
+    }
+  }
+
+  void run_and_check() {
+    const double fault_probability = std::array{0.002, 0.005, 0.012}[random_() % 3];
+    const Instant end = start_ + run_.get_duration();
+    for (int tick = 0; environment.now < end + 20min && !testing::Test::HasFailure(); ++tick) {
+      if (is_finished_ && environment.now > end) break;
+      if (tick % 60 == 0) std::ignore = controller.send_message();
+      if (environment.now < end + 30s && draw_chance(fault_probability)) inject_fault();
+      while (!repairs_.empty() && repairs_.begin()->first <= environment.now)
+        repairs_.extract(repairs_.begin()).mapped()();
+      if (environment.now >= start_ && station_outage_count_ == 0 && !is_finished_) advance_run();
+      run_tick();
+    }
+    EXPECT_TRUE(is_finished_);
+    for (std::size_t index = 0; index < kStepCount; ++index) check_result(index);
+    if (testing::Test::HasFailure()) ADD_FAILURE() << log_;
+  }
+
+ private:
+  using EventTable = std::map<std::pair<NodeId, ValveEventKind>, ValveEvent>;
+  /// What a rollback of the pump's file system restores.
+  struct PumpImage {
+    Disk disk;
+    EventTable events;
+  };
+
+  bool draw_chance(double probability) { return std::bernoulli_distribution(probability)(random_); }
+  Duration draw_duration(std::chrono::seconds max) { return 1s * (1 + random_() % max.count()); }
+  void log_action(std::string_view text) {
+    log_ += fmt::format("\n{:.1f} s: {}",
+                        std::chrono::duration<double>(environment.now - start_).count(), text);
+  }
+  void schedule_repair(std::chrono::seconds max_delay, std::function<void()> repair) {
+    repairs_.emplace(environment.now + draw_duration(max_delay), std::move(repair));
+  }
+  bool is_in_run() const { return environment.now >= start_; }
+
+  HostClocks read_clocks() {
+    return {environment.get_wall_time(), host_boot_id_,
+            std::chrono::floor<milliseconds>(environment.now - host_boot_time_)};
+  }
+
+  /// Does what SqlitePumpStore does with its table of events.
+  void observe_commits() {
+    node_started_at_ = read_clocks();
+    pump.disk.pump_store.set_commit_observer([this](const PumpBatch& batch) {
+      std::vector<ValveEvent> events = list_valve_events(batch, read_clocks());
+      if (!batch.refilling_ids.empty())
+        events.push_back({kNoNode, ValveEventKind::kDataLoss, node_started_at_});
+      for (const ValveEvent& event : events) {
+        ValveEvent& stored = events_[{event.controller, event.kind}];
+        if (stored.time.boot_id != event.time.boot_id || stored.time.uptime < event.time.uptime)
+          stored = event;
+      }
+    });
+  }
+
+  void advance_run() {
+    if (run_.request_prefix.empty()) {
+      // The station reads the start from the wall clock, which is right at that time.
+      run_.set_occurrence({"start", environment.get_wall_time() -
+                                        std::chrono::ceil<milliseconds>(environment.now - start_)});
+    }
+    std::ignore = pump.transport->commit_commands();
+    const ValveToken token = pump.transport->make_valve_token();
+    const std::vector<Command> stored =
+        pump.disk.pump_store.list_valve_commands(kControllerId, 1000);
+    station::PumpSnapshot snapshot{.clocks = read_clocks(),
+                                   .node_start_uptime = node_started_at_.uptime,
+                                   .boot_stream = token.boot_stream,
+                                   .store = pump.disk.pump_store,
+                                   .has_request = [&stored](const std::string& id) {
+                                     return std::ranges::count(stored, id, &Command::request_id) >
+                                            0;
+                                   }};
+    for (const auto& [key, event] : events_) snapshot.events.push_back(event);
+    station::RunDecider decider(run_, snapshot);
+    const std::vector<station::RunCommand> commands = decider.decide_commands();
+    is_finished_ = decider.is_finished();
+    for (const station::RunCommand& command : commands) {
+      OpenOrigin origin{.is_automatic = true};
+      if (command.command.action == ValveAction::kOpen) {
+        origin.token = token;
+        origin.run_start = token.read_at - decider.get_guarded_time();
+      }
+      const auto id = pump.transport->send_valve_command(kControllerId, command.command,
+                                                         command.request_id, origin);
+      is_finished_ &= id.has_value();
+      if (!id) continue;
+      log_action(command.request_id);
+      if (command.command.action == ValveAction::kOpen)
+        open_batches_[*id] = std::stoul(command.request_id.substr(run_.request_prefix.size()));
+    }
+    if (run_.is_stopped && is_finished_ && !stopped_at_) stopped_at_ = environment.now;
+  }
+
+  void inject_fault() {
+    constexpr std::array kFaults{&ProgramSimulation::send_operator_command,
+                                 &ProgramSimulation::send_operator_command,
+                                 &ProgramSimulation::restart_controller,
+                                 &ProgramSimulation::restart_pump,
+                                 &ProgramSimulation::stop_station,
+                                 &ProgramSimulation::step_clock,
+                                 &ProgramSimulation::cut_controller,
+                                 &ProgramSimulation::fail_over,
+                                 &ProgramSimulation::move_away,
+                                 &ProgramSimulation::fill_disk,
+                                 &ProgramSimulation::roll_back_pump,
+                                 &ProgramSimulation::roll_back_controller,
+                                 &ProgramSimulation::pause_program};
+    (this->*kFaults[random_() % kFaults.size()])();
+    has_fault_ = true;
+  }
+
+  void send_close(Pump& node) {
+    const bool is_stored =
+        node.transport->send_valve_command(kControllerId, kCloseCommand).has_value();
+    log_action(fmt::format("close at {}, stored: {}", node.identity.get_id(), is_stored));
+    if (&node == &pump && is_stored) record_takeover(/*is_close=*/true);
+  }
+  void record_takeover(bool is_close) {
+    if (!is_in_run()) return;
+    takeover_at_ = std::min(takeover_at_, environment.now);
+    if (is_close) forbidden_from_ = std::min(forbidden_from_, environment.now + kMaxOpenTransit);
+  }
+  void send_operator_command() {
+    if (draw_chance(0.35)) return send_close(pump);
+    if (draw_chance(0.4)) {
+      log_action("cancel");
+      if (pump.transport->stage_valve_cancel(kControllerId, {}, {}) &&
+          pump.transport->commit_commands())
+        record_takeover(/*is_close=*/true);
+      return;
+    }
+    log_action("open");
+    if (draw_chance(0.5)) cut_controller();
+    if (pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 100s, 3s}))
+      record_takeover(/*is_close=*/false);
+  }
+  void restart_controller() {
+    log_action("controller restart");
+    controller.restart_node();
+  }
+  void restart_pump() {
+    const bool is_host_boot = draw_chance(0.4);
+    // The clock may then shift the batches, but it must undo no close and defeat no stop.
+    has_shifted_batches_ |= is_host_boot && has_clock_step_;
+    log_action(is_host_boot ? "host boot" : "pump restart");
+    if (is_host_boot) {
+      ++host_boot_id_;
+      host_boot_time_ = environment.now;
+    }
+    pump.restart_node();
+    observe_commits();
+    if (is_host_boot && !run_.request_prefix.empty()) run_.update_clocks(read_clocks());
+  }
+  void stop_station() {
+    log_action("station outage");
+    ++station_outage_count_;
+    schedule_repair(400s, [this] { --station_outage_count_; });
+  }
+  void step_clock() {
+    // The run is planned by a right clock.
+    if (run_.request_prefix.empty() || !run_.origin) return;
+    const auto step = std::array<WallTime::duration, 4>{-1h, -40s, 40s, 720h}[random_() % 4];
+    log_action(fmt::format("clock step of {} ms", step.count()));
+    environment.wall_origin += step;
+    has_clock_step_ = true;
+    schedule_repair(200s, [this, step] { environment.wall_origin -= step; });
+  }
+  void cut_controller() {
+    log_action("cut");
+    path.settings.drop_filter = drop_all;
+    schedule_repair(60s, [this] { path.settings.drop_filter = {}; });
+  }
+  void fail_over() {
+    log_action("failover");
+    path.unreachable_ids = {kPumpId};
+    repairs_.emplace(environment.now + 95s, [this] {
+      const Disk image = controller.disk;
+      if (draw_chance(0.7)) send_close(standby_);
+      repairs_.emplace(environment.now + 5s, [this, image] {
+        if (draw_chance(0.3)) {
+          log_action("controller rollback to the failover");
+          replace_disk(controller, image);
+        } else if (draw_chance(0.5)) {
+          restart_controller();
+        }
+        path.unreachable_ids = {};
+      });
+    });
+  }
+  void move_away() {
+    if (current_pump_id != kPumpId) return;
+    log_action("move");
+    move_controller(standby_);
+    schedule_repair(40s, [this] {
+      if (draw_chance(0.5)) send_close(standby_);
+      schedule_repair(20s, [this] {
+        if (draw_chance(0.5)) restart_controller();
+        log_action("move back");
+        move_controller(pump);
+      });
+    });
+  }
+  void fill_disk() {
+    log_action("full disk");
+    pump.disk.pump_store.set_disk_full(true);
+    if (draw_chance(0.5)) send_close(pump);
+    schedule_repair(60s, [this] { pump.disk.pump_store.set_disk_full(false); });
+  }
+  /// The controller can reveal only a loss of something that it has seen.
+  void roll_back_pump() {
+    log_action("pump image");
+    PumpImage image{draw_chance(0.2) ? Disk{} : pump.disk, events_};
+    image.disk.pump_store.set_disk_full(false);
+    const std::size_t count = pump.read_numbers().size();
+    if (draw_chance(0.5)) send_close(pump);
+    schedule_repair(120s, [this, image, count, fault_count = ++disk_fault_count_] {
+      const MessageNumbers numbers = pump.read_numbers();
+      if (fault_count != 1 || disk_fault_count_ != 1 || numbers.size() <= count + 1 ||
+          has_failover() || !controller.acknowledged.contains(numbers.back())) {
+        return;
+      }
+      log_action("pump rollback");
+      replace_disk(pump, image.disk);
+      events_ = image.events;
+      observe_commits();
+      if (is_in_run())
+        forbidden_from_ = std::min(forbidden_from_, environment.now + kMaxOpenTransit);
+      has_pump_rollback_ = true;
+    });
+  }
+  /// One history has no rollback of both ends, which can leave no witness.
+  bool has_failover() const { return log_.find("failover") != std::string::npos; }
+  void roll_back_controller() {
+    if (disk_fault_count_++ > 0 && has_pump_rollback_) return;
+    log_action("controller image");
+    schedule_repair(120s, [this, image = draw_chance(0.3) ? Disk{} : controller.disk] {
+      log_action("controller rollback");
+      replace_disk(controller, image);
+    });
+  }
+  void pause_program() {
+    if (!is_in_run() || draw_chance(0.4)) return;
+    log_action("pause");
+    run_.is_stopped = true;
+  }
+
+  /// Records each command that the controller applies, with the resolution of a tick.
+  void run_tick() {
+    controller.segment_observer = [this] { observe_valve(); };
+    observe_valve();
+    run_for(kTickInterval);
+    observe_valve();
+    if (opening_batch_) {
+      watered_[*opening_batch_] += kTickInterval;
+      EXPECT_TRUE(has_shifted_batches_ ||
+                  environment.now <= start_ + kStepDuration * (*opening_batch_ + 1))
+          << "P1";
+    }
+    const bool is_reachable = !path.settings.drop_filter && path.unreachable_ids.empty();
+    if (!is_reachable || !stopped_at_) reachable_since_stop_ = environment.now;
+    EXPECT_FALSE(opening_batch_ && !has_pump_rollback_ &&
+                 environment.now > reachable_since_stop_ + 70s)
+        << "the stop has left the valve open";
+    for (std::size_t index = 0; index < kStepCount; ++index) {
+      const WateringResult result = run_.batches[index].valves[0].result;
+      if (station::is_final_result(result) && !final_results_[index]) {
+        final_results_[index] = result;
+        log_action(fmt::format("batch {} is {}", index, station::get_result_name(result)));
+      }
+    }
+  }
+
+  void observe_valve() {
+    const Valve& valve = controller.transport->get_valve();
+    const ValveVersion version = valve.get_version();
+    const ValveVersion previous = std::exchange(version_, version);
+    const bool is_same_boot = version.boot == previous.boot;
+    const auto close_time = valve.get_close_time();
+    const bool is_applied =
+        version.counter != (is_same_boot ? previous.counter : 0) &&
+        valve.get_results()[valve.get_results().size() - 1].outcome == ValveOutcome::kApplied;
+    const bool is_failsafe = !is_applied && is_same_boot && close_time_ && !close_time &&
+                             controller.get_time() < *close_time_;
+    if (opening_batch_ && !is_applied && is_same_boot && !close_time && !is_failsafe)
+      has_elapsed_[*opening_batch_] = true;
+    close_time_ = close_time;
+    if (!close_time || is_applied) opening_batch_.reset();
+    const MessageId id =
+        is_applied ? valve.get_results()[valve.get_results().size() - 1].command_id : MessageId{};
+    if (is_failsafe || (is_applied && !close_time)) {
+      log_action(is_failsafe ? "valve: fail-safe" : "valve: closed");
+      // A close of the owner from before the start precedes each open of the run.
+      const auto own = pump.disk.pump_store.find_command(kControllerId, id);
+      if (is_in_run() && !own)
+        forbidden_from_ =
+            std::min(forbidden_from_, environment.now + (is_failsafe ? kMaxOpenTransit : 0s));
+    }
+    const auto open = open_batches_.find(id);
+    if (!is_applied || !close_time || open == open_batches_.end()) return;
+    log_action("valve: opened by the run");
+    opening_batch_ = open->second;
+    has_opened_[open->second] = true;
+    EXPECT_LT(environment.now, forbidden_from_) << "P4";
+    EXPECT_FALSE(stopped_at_ && environment.now > *stopped_at_ + kMaxOpenTransit) << "stop";
+    EXPECT_FALSE(has_elapsed_[open->second]) << "P3";
+  }
+
+  void check_result(std::size_t index) const {
+    const station::RunBatch& batch = run_.batches[index];
+    const WateringResult result = batch.valves[0].result;
+    SCOPED_TRACE(fmt::format("batch {} is {}", index, station::get_result_name(result)));
+    EXPECT_EQ(result, final_results_[index]);
+    EXPECT_TRUE(has_fault_ || result == WateringResult::kWatered);
+    EXPECT_TRUE(result != WateringResult::kWatered || watered_[index] >= kStepDuration - 21s);
+    EXPECT_TRUE(result != WateringResult::kOverridden ||
+                takeover_at_ < (has_shifted_batches_ ? kNever : start_ + batch.end));
+    EXPECT_TRUE(result != WateringResult::kStopped || run_.is_stopped);
+    EXPECT_TRUE(result != WateringResult::kPartial || has_elapsed_[index]);
+    EXPECT_TRUE(result != WateringResult::kMissed || !has_opened_[index]);
+  }
+
+  std::mt19937_64 random_;
+  Pump& standby_ = *pumps[1];
+  std::string log_;
+  std::multimap<Instant, std::function<void()>> repairs_;
+  bool has_fault_ = false;
+  int station_outage_count_ = 0;
+  bool has_clock_step_ = false;
+  bool has_shifted_batches_ = false;
+  int disk_fault_count_ = 0;
+  bool has_pump_rollback_ = false;
+
+  std::uint64_t host_boot_id_ = 1;
+  Instant host_boot_time_{};
+  HostClocks node_started_at_;
+  EventTable events_;
+  Instant start_{};
+  station::ProgramRun run_{.program_name = "night"};
+  bool is_finished_ = false;
+
+  // The truth.
+  std::map<MessageId, std::size_t> open_batches_;
+  ValveVersion version_;
+  std::optional<Instant> close_time_;
+  /// The batch whose open holds the valve open.
+  std::optional<std::size_t> opening_batch_;
+  std::array<Duration, kStepCount> watered_{};
+  std::array<bool, kStepCount> has_opened_{};
+  std::array<bool, kStepCount> has_elapsed_{};
+  std::array<std::optional<WateringResult>, kStepCount> final_results_;
+  Instant forbidden_from_ = kNever;
+  Instant takeover_at_ = kNever;
+  std::optional<Instant> stopped_at_;
+  Instant reachable_since_stop_{};
+};
+
+TEST(ProgramFaultTest, RunKeepsItsInvariants) {
+  constexpr std::uint64_t kSeedCount = 250;
+  // It is 0 unless the tests are shuffled.
+  const std::uint64_t first_seed =
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kSeedCount : 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    std::make_unique<ProgramSimulation>(seed)->run_and_check();
+  }
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
