@@ -169,8 +169,9 @@ class PumpRole final : public NodeRole {
     const auto first_position = request.take_required<std::uint64_t>("first");
     const WallTime cutoff{
         std::chrono::milliseconds(request.take_required<std::uint64_t>("before_us") / 1000)};
+    const auto end_position = request.take_optional<std::uint64_t>("end").value_or(INT64_MAX);
     request.reject_unknown_fields();
-    return {{"deleted_count", store_.prune_commands({first_position, cutoff})}};
+    return {{"deleted_count", store_.prune_commands({first_position, cutoff, end_position})}};
   }
 
   Json prune_inbox(Request& request) {

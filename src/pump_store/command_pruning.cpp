@@ -27,9 +27,9 @@ std::string format_prunable_clauses() {
 Query start_page_query(const Database& database, std::string_view columns,
                        const CommandPage& page) {
   static const std::string clauses = format_prunable_clauses();
+  const std::uint64_t end = std::min(page.first_position + CommandPage::kSize, page.end_position);
   return database.start_query(fmt::format("SELECT {} {}", columns, clauses), page.first_position,
-                              page.first_position + CommandPage::kSize, kEarliestValidWallTime,
-                              page.cutoff);
+                              end, kEarliestValidWallTime, page.cutoff);
 }
 
 /// Returns the position of the first command from `position` on, unless a whole page of commands
@@ -55,11 +55,15 @@ std::vector<std::pair<CommandPage, std::size_t>> list_prunable_pages(const Datab
   for (auto position = find_old_page(database, 0, cutoff, now); position;
        position = find_old_page(database, *position + CommandPage::kSize, cutoff, now)) {
     const CommandPage page{*position, cutoff};
-    Query row = start_page_query(database, "count(*)", page);
-    if (row.fetch_row() && row.get_integer<std::size_t>(0) > 0)
-      pages.emplace_back(page, row.get_integer<std::size_t>(0));
+    if (const std::size_t count = count_prunable_commands(database, page); count > 0)
+      pages.emplace_back(page, count);
   }
   return pages;
+}
+
+std::size_t count_prunable_commands(const Database& database, const CommandPage& page) {
+  Query row = start_page_query(database, "count(*)", page);
+  return row.fetch_row() ? row.get_integer<std::size_t>(0) : 0;
 }
 
 std::size_t delete_commands(Database& database, const CommandPage& page) {

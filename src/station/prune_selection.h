@@ -22,4 +22,9 @@ InboxCursor find_last_prunable_cursor(const Database& database, const PruneCutof
 std::optional<InboxCursor> find_first_doubtful_cursor(const Database& database, WallTime cutoff,
                                                       const HostBoot& boot, WallTime now);
 
+/// Returns the position of the first command that may have been created at or after `cutoff`, by
+/// the same rules, or the position after the last. Every later command is newer, whatever its date.
+std::uint64_t find_first_doubtful_command(const Database& database, WallTime cutoff,
+                                          const HostBoot& boot, WallTime now);
+
 }  // namespace fieldmesh::station

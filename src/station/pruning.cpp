@@ -39,13 +39,15 @@ Pruning::Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff,
   unpublished_count_ = expired_count - selected_count_;
   // The migration of an older schema may be waiting for the space of the messages.
   if (database_.query_integer<int>("PRAGMA user_version") == kSchemaVersion)
-    select_commands(cutoff, published_cursor, now);
+    select_commands(cutoff, published_cursor, overrides.trusts_clock, now);
 }
 
 void Pruning::select_commands(const PruneCutoff& cutoff,
-                              std::optional<InboxCursor> published_cursor, WallTime now) {
+                              std::optional<InboxCursor> published_cursor, bool trusts_clock,
+                              WallTime now) {
   const auto* age = std::get_if<std::chrono::days>(&cutoff);
-  WallTime time = age != nullptr ? now - *age : std::get<WallTime>(cutoff);
+  const WallTime requested_time = age != nullptr ? now - *age : std::get<WallTime>(cutoff);
+  WallTime time = requested_time;
   const auto limit_time = [&](std::string_view sql, auto cursor) {
     if (Query row = database_.start_query(sql, cursor); row.fetch_row())
       time = std::min(time, row.get_time(0));
@@ -63,9 +65,18 @@ void Pruning::select_commands(const PruneCutoff& cutoff,
         "1",
         *published_cursor);
   }
-  for (const auto& [page, count] : list_prunable_pages(database_, time, now)) {
-    command_pages_.push_back(page);
+  const std::uint64_t end_position =
+      trusts_clock
+          ? INT64_MAX
+          : find_first_doubtful_command(database_, requested_time, read_host_boot(now), now);
+  for (auto [page, dated_count] : list_prunable_pages(database_, time, now)) {
+    page.end_position = end_position;
+    const std::size_t count = page.first_position + CommandPage::kSize <= end_position
+                                  ? dated_count
+                                  : count_prunable_commands(database_, page);
+    if (count > 0) command_pages_.push_back(page);
     selected_command_count_ += count;
+    doubtful_command_count_ += dated_count - std::min(count, dated_count);
   }
 }
 
@@ -78,9 +89,10 @@ void Pruning::delete_next_batch() {
     // Another client has deleted the rest.
     if (count == 0) selected_count_ = deleted_count_;
   } else {
-    const auto [first_position, cutoff] = command_pages_.front();
+    const auto [first_position, cutoff, end_position] = command_pages_.front();
     const Json request{{"method", "prune_commands"},
                        {"first", first_position},
+                       {"end", end_position},
                        {"before_us", client::to_microseconds(cutoff)}};
     deleted_command_count_ += pump_.call_method(request).at("deleted_count").get<std::uint64_t>();
     command_pages_.pop_front();

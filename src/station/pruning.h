@@ -12,7 +12,7 @@ namespace fieldmesh::station {
 struct PruneOverrides {
   /// Also selects messages after the saved position of the MQTT bridge.
   bool includes_unpublished = false;
-  /// Also selects messages from find_first_doubtful_cursor() on.
+  /// Also selects what follows find_first_doubtful_cursor() and find_first_doubtful_command().
   bool trusts_clock = false;
 };
 
@@ -20,7 +20,7 @@ struct PruneOverrides {
 class Pruning {
  public:
   /// Selects the messages up to find_last_prunable_cursor() that are certainly that old and, if
-  /// the pump has ever had an MQTT bridge, published. Selects the commands that are older
+  /// the pump has ever had an MQTT bridge, published. Selects the commands that are certainly older
   /// than the cutoff, and than the first message or valve change that is kept despite its date.
   Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff, PruneOverrides overrides = {});
 
@@ -31,6 +31,7 @@ class Pruning {
   std::uint64_t get_doubtful_count() const { return doubtful_count_; }
   std::uint64_t get_deleted_count() const { return deleted_count_; }
   std::uint64_t get_selected_command_count() const { return selected_command_count_; }
+  std::uint64_t get_doubtful_command_count() const { return doubtful_command_count_; }
   std::uint64_t get_deleted_command_count() const { return deleted_command_count_; }
   bool is_complete() const { return deleted_count_ >= selected_count_ && command_pages_.empty(); }
 
@@ -40,7 +41,7 @@ class Pruning {
  private:
   /// `published_cursor` is empty unless the MQTT bridge holds messages back.
   void select_commands(const PruneCutoff& cutoff, std::optional<InboxCursor> published_cursor,
-                       WallTime now);
+                       bool trusts_clock, WallTime now);
 
   PumpClient pump_;
   Database database_;
@@ -53,6 +54,7 @@ class Pruning {
   std::uint64_t deleted_count_ = 0;
   std::deque<CommandPage> command_pages_;
   std::uint64_t selected_command_count_ = 0;
+  std::uint64_t doubtful_command_count_ = 0;
   std::uint64_t deleted_command_count_ = 0;
 };
 

@@ -49,12 +49,19 @@ void run_prune(const PruneOptions& options, const PumpDirectory& directory, Outp
         "--trust-clock.",
         pruning.get_doubtful_count());
   }
+  if (pruning.get_doubtful_command_count() > 0) {
+    text += fmt::format(
+        "\n{} more commands are kept, because the clock may have been wrong when they ran; see "
+        "--trust-clock.",
+        pruning.get_doubtful_command_count());
+  }
   output.print_result({{"selected_count", pruning.get_selected_count()},
                        {"deleted_count", pruning.get_deleted_count()},
                        {"selected_command_count", pruning.get_selected_command_count()},
                        {"deleted_command_count", pruning.get_deleted_command_count()},
                        {"unpublished_count", pruning.get_unpublished_count()},
-                       {"doubtful_count", pruning.get_doubtful_count()}},
+                       {"doubtful_count", pruning.get_doubtful_count()},
+                       {"doubtful_command_count", pruning.get_doubtful_command_count()}},
                       text);
 }
 
@@ -70,9 +77,8 @@ void add_prune_command(CLI::App& parent) {
       ->required();
   command.add_flag("--include-unpublished", options.overrides.includes_unpublished,
                    "Also delete readings that the MQTT bridge has not published");
-  command.add_flag(
-      "--trust-clock", options.overrides.trusts_clock,
-      "Also delete readings whose dates a step of the clock or a reboot puts in doubt");
+  command.add_flag("--trust-clock", options.overrides.trusts_clock,
+                   "Also delete what a step of the clock or a reboot puts in doubt");
   command.add_flag("--dry-run", options.is_dry_run, "Only count the readings and commands");
   command.add_flag("-y,--yes", options.is_confirmed, "Do not ask for confirmation");
 }

@@ -72,8 +72,17 @@ def test_prune_keeps_the_commands_that_still_decide(station):
     assert len(list_sequences(station, 53)) == 20
 
 
-def test_one_recent_date_does_not_stop_pruning(station):
+def test_commands_after_a_recent_one_are_in_doubt(station):
+    insert_closes(station, (52, 15, APPLIED))
     insert_closes(station, (51, 1, APPLIED), first_ms=START_MS + 1000 * DAY_MS)
+    insert_closes(station, (50, 20, APPLIED))
+    for options, expected in (((), (5, 10)), (("--trust-clock",), (10, 0))):
+        result = prune_before(station, "2022-01-01", "--yes", *options)
+        assert (result["deleted_command_count"], result["doubtful_command_count"]) == expected
+
+
+def test_one_future_date_does_not_stop_pruning(station):
+    insert_closes(station, (51, 1, APPLIED), first_ms=START_MS + 30_000 * DAY_MS)
     insert_closes(station, (50, 20, APPLIED))
     assert prune_before(station, "2022-01-01", "--yes")["deleted_command_count"] == 10
 

@@ -6,7 +6,7 @@ import time
 from unittest.mock import patch
 
 import pytest
-from support.local_mesh import PUMP
+from support.local_mesh import PUMP, RELAY
 from support.wall_clock import DAY_S, FakeClock
 
 
@@ -25,6 +25,24 @@ def test_prune_keeps_readings_that_a_slow_clock_has_dated(station, has_later_rea
         output = station.run_command("prune", "--before", cutoff, "-y", "--json", *options).stdout
         result = json.loads(output)
         assert (result["deleted_count"], result["doubtful_count"]) == expected
+
+
+@pytest.mark.parametrize("reading_offset_s", [-400 * DAY_S])
+def test_prune_keeps_commands_that_a_slow_clock_has_dated(station, reading_offset_s):
+    clock = FakeClock(station)
+    clock.set_offset(-400 * DAY_S)
+    clock.start_pump()
+    pump = station.mesh.connect_client(PUMP)
+    for _ in range(12):
+        pump.await_message(pump.send_message(b"seconds old", RELAY), RELAY)
+    clock.set_offset(reading_offset_s)
+    station.deliver_readings(b"only reading")
+    clock.set_offset(0)
+    cutoff = time.strftime("%Y-%m-%d", time.gmtime(time.time() - 90 * DAY_S))
+    for options, expected in (((), (0, 2)), (("--trust-clock",), (2, 0))):
+        output = station.run_command("prune", "--before", cutoff, "-y", "--json", *options).stdout
+        result = json.loads(output)
+        assert (result["deleted_command_count"], result["doubtful_command_count"]) == expected
 
 
 @pytest.mark.parametrize("has_later_reading", [False, True])
