@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 
 #include "client/protocol_json.h"
-#include "host/json_document.h"
+#include "host/node_manifest.h"
 #include "host/token_file.h"
 
 namespace fieldmesh::daemon {
@@ -14,9 +14,6 @@ namespace {
 namespace fs = std::filesystem;
 using client::Json;
 
-/// The version covers the whole directory. It rises with that of the flash pages or orders, so that
-/// an older daemon refuses to start instead of running without the records that it cannot read.
-constexpr DocumentFormat kManifestFormat{"fieldmesh-node", 5};
 constexpr std::size_t kMaxBootCount = 256;
 constexpr std::size_t kMaxManifestBytes = 768 + 120 * kMaxBootCount;
 constexpr auto kSaveRetryInterval = 1s;

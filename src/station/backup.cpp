@@ -1,10 +1,8 @@
 #include "station/backup.h"
 
-#include <spdlog/spdlog.h>
-
 #include "host/file.h"
 #include "station/node_files_copy.h"
-#include "station/program_store.h"
+#include "station/program_copy.h"
 #include "station/service_error.h"
 #include "station/service_state.h"
 
@@ -25,20 +23,13 @@ void copy_files(const PumpDirectory& source, const PumpDirectory& target,
     ServiceState(target).save_publish_position(position);
   }
   // Damaged programs must not prevent a backup of the readings.
-  if (fs::exists(source.get_program_path())) {
-    try {
-      ProgramStore(source).copy_to(target);
-    } catch (const CorruptDatabaseError& error) {
-      spdlog::warn("the copy has no programs: {}", error.what());
-      fs::remove(target.get_program_path());
-    }
-  }
+  copy_readable_programs(source, target);
   copy_station_database(source.get_database_path(), target.get_database_path(), report_progress);
   copy_node_files(source, target);
 }
 
 std::uintmax_t measure_used_bytes(const PumpDirectory& source) {
-  return Database(source.get_database_path(), Database::Access::kReadOnly)
+  return Database(make_read_only_uri(source.get_database_path()), Database::Access::kReadOnly)
       .query_integer<std::uintmax_t>(
           "SELECT (page_count - freelist_count) * page_size "
           "FROM pragma_page_count, pragma_freelist_count, pragma_page_size");

@@ -5,9 +5,9 @@
 #include <sys/stat.h>
 
 #include "host/time_text.h"
-#include "pump_store/inbox_query.h"
 #include "pump_store/system_wall_clock.h"
 #include "station/backup.h"
+#include "station/backup_rotation.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -15,7 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kBackupTimeFormat = "%E4Y-%m-%dT%H%M%SZ";
-constexpr std::string_view kPartialMarker = ".partial-";
 constexpr std::chrono::seconds kMaxBackupRetryDelay{300};
 /// A backup may take half an interval, or this long, before it is overdue.
 constexpr std::chrono::seconds kMinBackupAllowance{60};
@@ -25,20 +24,6 @@ bool is_same_file_system(const fs::path& left, const fs::path& right) {
   struct stat right_status {};
   return ::stat(left.c_str(), &left_status) == 0 && ::stat(right.c_str(), &right_status) == 0 &&
          left_status.st_dev == right_status.st_dev;
-}
-
-/// True if `current` does not continue the inbox of `backup`. An unreadable backup holds nothing.
-bool has_lost_message(const PumpDirectory& backup, const PumpDirectory& current) {
-  std::vector<StoredMessage> last;
-  try_store_access([&] {
-    last = query_inbox(backup.open_readings(), {.is_newest_first = true, .max_count = 1});
-  });
-  if (last.empty()) return false;
-  const InboxMessage& message = last.front().message;
-  return !current.open_readings().query_integer<bool>(
-      "SELECT ?1 <= last_pruned_cursor OR EXISTS (SELECT 1 FROM inbox WHERE cursor = ?1 AND "
-      "source = ?2 AND stream = ?3 AND sequence = ?4) FROM inbox_pruning",
-      message.cursor, message.source, message.id.stream, message.id.sequence);
 }
 
 }  // namespace
@@ -53,23 +38,27 @@ void BackupSchedule::run_due_backup(const std::stop_token& stop_token) {
       throw ServiceError(kBadRequest, "{} is not a directory", policy_.directory.native());
     status.is_on_same_disk = is_same_file_system(policy_.directory, station_.directory.get_root());
     // A backup that is dated in the future may be of any age.
-    const Backups backups = list_backups();
+    const Backups backups = list_backups("");
     const auto end = backups.upper_bound(now);
     status.last_time = end == backups.begin() ? std::nullopt : std::optional(std::prev(end)->first);
     const auto allowance = std::max(policy_.interval / 2, kMinBackupAllowance);
-    if (!status.last_time || now - *status.last_time >= policy_.interval) {
+    if (!status.last_time || now - *status.last_time >= policy_.interval ||
+        (std::chrono::steady_clock::now() >= due_time_ && !backups.contains(now))) {
+      const auto is_cancelled = [&] { return stop_token.stop_requested(); };
       status.deadline = (status.last_time ? *status.last_time + policy_.interval : now) + allowance;
       station_.backup_status.set_value(status);
       delete_partial_backups();
+      // After an interrupted rotation, the disk may have no room for another backup.
+      if (backups.size() > policy_.kept_count) delete_old_backups({}, is_cancelled);
       const fs::path path =
           policy_.directory /
           (get_name_prefix() + cctz::format(kBackupTimeFormat, now, cctz::utc_time_zone()));
       create_backup(
-          station_.directory, path, [](std::size_t, std::size_t) {},
-          [&] { return stop_token.stop_requested(); });
+          station_.directory, path, [](std::size_t, std::size_t) {}, is_cancelled);
+      due_time_ = std::chrono::steady_clock::now() + policy_.interval;
       spdlog::info("created and verified {}", path.native());
       status.last_time = now;
-      delete_old_backups(now);
+      delete_old_backups(path, is_cancelled);
     }
     status.deadline = *status.last_time + policy_.interval + allowance;
     status.error.reset();
@@ -89,8 +78,8 @@ std::string BackupSchedule::get_name_prefix() const {
   return fmt::format("pump{}-auto-", unwrap_result(station_.directory.read_pump_id()));
 }
 
-BackupSchedule::Backups BackupSchedule::list_backups() const {
-  const std::string format = get_name_prefix() + kBackupTimeFormat;
+BackupSchedule::Backups BackupSchedule::list_backups(std::string_view suffix) const {
+  const std::string format = fmt::format("{}{}{}", get_name_prefix(), kBackupTimeFormat, suffix);
   const RootPublicKey root_key = unwrap_result(station_.directory.read_root_key());
   Backups backups;
   for (const fs::directory_entry& entry : fs::directory_iterator(policy_.directory)) {
@@ -113,22 +102,13 @@ void BackupSchedule::delete_partial_backups() const {
   }
 }
 
-void BackupSchedule::delete_old_backups(WallTime newest_time) const {
-  Backups backups = list_backups();
-  backups.erase(newest_time);
-  // The last backup before a loss of the pump's disk may hold readings that no later one has.
-  if (!backups.empty() &&
-      has_lost_message(PumpDirectory(backups.rbegin()->second), station_.directory)) {
-    const fs::path path = backups.extract(std::prev(backups.end())).mapped();
-    fs::rename(path, path.native() + "-before-loss");
+void BackupSchedule::delete_old_backups(const fs::path& new_path,
+                                        const std::function<bool()>& is_cancelled) const {
+  BackupRotation rotation{station_.directory, {}, new_path, policy_.kept_count};
+  for (const std::string_view suffix : {std::string_view(), kBeforeLossSuffix}) {
+    for (const auto& [time, path] : list_backups(suffix)) rotation.paths.push_back(path);
   }
-  while (backups.size() >= policy_.kept_count) {
-    // A kill must not leave a part of a backup under a backup's name.
-    const fs::path path = backups.extract(backups.begin()).mapped();
-    const fs::path partial_path = fmt::format("{}{}old", path.native(), kPartialMarker);
-    fs::rename(path, partial_path);
-    fs::remove_all(partial_path);
-  }
+  rotate_backups(rotation, is_cancelled);
 }
 
 std::optional<std::string> check_backup_age(const BackupStatus& status, WallTime now) {

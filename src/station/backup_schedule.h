@@ -26,13 +26,16 @@ class BackupSchedule {
   using Backups = std::map<WallTime, std::filesystem::path>;
 
   std::string get_name_prefix() const;
-  Backups list_backups() const;
+  Backups list_backups(std::string_view suffix) const;
   void delete_partial_backups() const;
-  void delete_old_backups(WallTime newest_time) const;
+  void delete_old_backups(const std::filesystem::path& new_path,
+                          const std::function<bool()>& is_cancelled) const;
 
   StationContext& station_;
   BackupPolicy policy_;
   SteadyTime retry_time_;
+  /// A wall clock that steps back does not delay the next backup beyond this time.
+  SteadyTime due_time_ = SteadyTime::max();
 };
 
 /// The alarms `backup_overdue` and `backup_on_same_disk`.

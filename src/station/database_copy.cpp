@@ -5,6 +5,7 @@
 #include "host/file.h"
 #include "pump_store/database_checks.h"
 #include "pump_store/inbox_checks.h"
+#include "pump_store/migration_script.h"
 #include "pump_store/row_verification.h"
 #include "station/service_error.h"
 
@@ -30,9 +31,8 @@ std::vector<std::string> list_tables_except_inbox(const Database& database) {
 }
 
 void attach_source(Database& database, const std::filesystem::path& path) {
-  const std::string uri =
-      fmt::format("file:%{:02X}?mode=ro", fmt::join(to_bytes(path.native()), "%"));
-  database.execute_statement("ATTACH CAST(? AS TEXT) AS source", to_bytes(uri));
+  database.execute_statement("ATTACH CAST(? AS TEXT) AS source",
+                             to_bytes(make_read_only_uri(path)));
 }
 
 void copy_schema(Database& database) {
@@ -53,13 +53,17 @@ std::size_t copy_messages(Database& database, std::size_t max_count) {
       database.query_integer<std::int64_t>("SELECT max(cursor) FROM main.inbox"), max_count);
 }
 
-void copy_last_step(Database& database) {
-  database.execute_statement("BEGIN");
-  copy_messages(database, INT64_MAX);
+void copy_tables_except_inbox(Database& database) {
   for (const std::string& table : list_tables_except_inbox(database)) {
     database.execute_script(
         fmt::format(R"(INSERT INTO main."{0}" SELECT * FROM source."{0}")", table));
   }
+}
+
+void copy_last_step(Database& database) {
+  database.execute_statement("BEGIN");
+  copy_messages(database, INT64_MAX);
+  copy_tables_except_inbox(database);
   database.execute_script(
       "COMMIT; DELETE FROM main.inbox "
       "WHERE cursor <= (SELECT last_pruned_cursor FROM main.inbox_pruning)");
@@ -85,9 +89,8 @@ void reload_page_cache(const std::filesystem::path& path,
 
 void copy_station_database(const std::filesystem::path& source, const std::filesystem::path& target,
                            const CopyProgress& report_progress) {
-  check_log_origin(Database(source, Database::Access::kReadOnly));
-  check_file_size(Database(source, Database::Access::kReadOnly));
-  check_inbox_start(Database(source, Database::Access::kReadOnly));
+  for (const auto check : {check_log_origin, check_file_size, check_inbox_start})
+    check(Database(make_read_only_uri(source), Database::Access::kReadOnly));
   unwrap_result(write_file_atomically(target, "", {.mode = kSecretFileMode}));
   Database database(target, Database::Access::kReadWrite);
   database.execute_script(
@@ -105,6 +108,27 @@ void copy_station_database(const std::filesystem::path& source, const std::files
   copy_last_step(database);
   unwrap_result(sync_file(target));
   if (message_count > 0) report_progress(message_count, message_count);
+}
+
+Database open_migrated_database(const PumpDirectory& directory) {
+  const int version = directory.open_readings().query_integer<int>("PRAGMA user_version");
+  if (version >= 6) return directory.open_database();
+  Database database("", Database::Access::kReadWrite);  // SQLite deletes this file itself.
+  database.execute_script("PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF");
+  attach_source(database, directory.get_database_path());
+  database.execute_statement("BEGIN");
+  copy_schema(database);
+  copy_tables_except_inbox(database);
+  // Without a table of that name in `main`, "inbox" is the source's.
+  database.execute_script("SAVEPOINT inbox; DROP TABLE main.inbox");
+  const std::string script = make_migration_script(database, version);
+  database.execute_script("ROLLBACK TO inbox");
+  database.execute_script(script + "; DROP TABLE main.inbox; COMMIT");
+  if (version == 1) {
+    database.execute_script(
+        "CREATE TEMP VIEW inbox AS SELECT *, NULL AS sent_at_ms FROM source.inbox");
+  }
+  return database;
 }
 
 void verify_station_database(const std::filesystem::path& path,

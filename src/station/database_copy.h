@@ -8,6 +8,8 @@
 #include <filesystem>
 #include <functional>
 
+#include "station/pump_directory.h"
+
 namespace fieldmesh::station {
 
 /// May throw to cancel the copy.
@@ -16,6 +18,10 @@ using CopyProgress = std::function<void(std::size_t copied_count, std::size_t me
 /// Creates `target` as a durable copy of `source`, which may have any schema version.
 void copy_station_database(const std::filesystem::path& source, const std::filesystem::path& target,
                            const CopyProgress& report_progress);
+
+/// As PumpDirectory::open_database(), for any released schema. An older one stays unchanged: the
+/// daemon's migration runs on a temporary copy of every table but the inbox.
+Database open_migrated_database(const PumpDirectory& directory);
 
 /// Reads all of `path` from its storage medium. Throws CorruptDatabaseError if it is damaged or
 /// lacks a message, and DatabaseError as soon as `is_cancelled` returns true.

@@ -7,6 +7,7 @@
 #include "pump/controller_record.h"
 #include "pump/valve_status.h"
 #include "pump_store/system_wall_clock.h"
+#include "station/database_copy.h"
 #include "station/named_token.h"
 #include "station/pump_client.h"
 #include "station/time_text.h"
@@ -73,8 +74,10 @@ void visit_messages(const Database& database, NodeId source, TimeRange received,
 
 struct PumpRecords {
   explicit PumpRecords(const PumpDirectory& directory)
-      : database(directory.open_database()), store(directory.open_store()) {}
+      : database(open_migrated_database(directory)),
+        store(open_migrated_database(directory), clock) {}
 
+  SystemWallClock clock;
   Database database;
   SqlitePumpStore store;
 };

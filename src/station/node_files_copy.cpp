@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "core/storage/record_log.h"
-#include "host/file.h"
+#include "host/node_manifest.h"
+#include "station/order_image.h"
 #include "station/service_error.h"
 
 namespace fieldmesh::station {
@@ -16,21 +16,6 @@ constexpr const char* kBackupSiteListName = "sites.backup.json";
 /// No anchor has this time, even if the backup is copied over the original directory.
 constexpr int kBackupAnchorTimeNs = -1;
 
-class ReadOnlyFlash final : public Flash {
- public:
-  explicit ReadOnlyFlash(ByteView image) : image_(image) {}
-
-  void read_bytes(std::size_t address, MutableByteView output) override {
-    std::ranges::copy(image_.subspan(address, output.size()), output.begin());
-  }
-  bool write_bytes(std::size_t /*address*/, ByteView /*bytes*/) override { return false; }
-  EraseProgress step_erase(std::size_t /*page_index*/) override { return EraseProgress::kFailed; }
-  bool sync_writes() override { return false; }
-
- private:
-  ByteView image_;
-};
-
 /// Two equal readings are a state that the file has had, and so one that a crash could leave.
 std::string read_stable_file(const fs::path& path) {
   std::string contents = unwrap_result(read_file(path));
@@ -39,24 +24,22 @@ std::string read_stable_file(const fs::path& path) {
 }
 
 /// Returns a flash image without the epoch key.
-std::string extract_order_pages(const fs::path& path) {
-  const std::string image = read_stable_file(path);
-  std::string orders(kFlashPageCount * kFlashPageBytes, '\xFF');
-  if (image.size() != orders.size()) {
+std::string read_order_pages(const fs::path& path) {
+  std::string image = read_stable_file(path);
+  if (image.size() != kFlashImageBytes) {
     throw ServiceError(kInternalError, "{} has {} bytes, expected {}", path.native(), image.size(),
-                       orders.size());
+                       kFlashImageBytes);
   }
-  ReadOnlyFlash flash(to_bytes(image));
-  for (std::size_t page = 0; page < kFlashPageCount; ++page) {
-    const auto logical_page = find_logical_page(flash, page, kFlashPageBytes);
-    if (logical_page < kOrderRegion.first_page ||
-        logical_page >= kOrderRegion.first_page + kOrderRegion.page_count) {
-      continue;
-    }
-    orders.replace(page * kFlashPageBytes, kFlashPageBytes, image, page * kFlashPageBytes,
-                   kFlashPageBytes);
-  }
-  return orders;
+  return extract_order_pages(std::move(image));
+}
+
+/// A read error is not damage, so it throws instead of returning no orders.
+OrderImage load_orders(const PumpDirectory& directory, const RootPublicKey& root_key) {
+  const fs::path path = directory.get_root() / kFlashFileName;
+  if (!fs::is_regular_file(path)) return {"", root_key};
+  return {unwrap_result(
+              add_context("move the file aside to restore without its orders", read_file(path))),
+          root_key};
 }
 
 /// Returns a discarded value if the file is missing or damaged.
@@ -73,35 +56,50 @@ std::uint32_t read_highest_epoch(const PumpDirectory& directory) {
              : 0;
 }
 
+void write_secret_file(const PumpDirectory& directory, const fs::path& name,
+                       std::string_view contents) {
+  unwrap_result(
+      write_file_atomically(directory.get_root() / name, contents, {.mode = kSecretFileMode}));
+}
+
 }  // namespace
 
 void copy_node_files(const PumpDirectory& source, const PumpDirectory& target) {
-  const auto write_copy = [&](const fs::path& name, const std::string& contents) {
-    unwrap_result(
-        write_file_atomically(target.get_root() / name, contents, {.mode = kSecretFileMode}));
-  };
   if (const fs::path path = source.get_manifest_path(); fs::exists(path)) {
     auto manifest = nlohmann::ordered_json::parse(read_stable_file(path));
     manifest["anchor_time_ns"] = kBackupAnchorTimeNs;
-    write_copy(path.filename(), manifest.dump(2) + '\n');
+    write_secret_file(target, path.filename(), manifest.dump(2) + '\n');
   }
   if (const fs::path path = source.get_root() / kFlashFileName; fs::exists(path))
-    write_copy(kFlashFileName, extract_order_pages(path));
+    write_secret_file(target, kFlashFileName, read_order_pages(path));
   // Under its own name, an outdated list would select the device that a site had then.
   if (const fs::path path = find_site_list_for_export(source); fs::exists(path))
-    write_copy(kBackupSiteListName, unwrap_result(read_file(path)));
+    write_secret_file(target, kBackupSiteListName, unwrap_result(read_file(path)));
 }
 
-void copy_newer_orders(const PumpDirectory& source, const PumpDirectory& target) {
-  if (read_highest_epoch(source) <= read_highest_epoch(target)) return;
-  std::string orders;
-  try {
-    orders = extract_order_pages(source.get_root() / kFlashFileName);
-  } catch (const ServiceError&) {
-    return;
+RestoredOrders merge_orders(std::span<const PumpDirectory> sources, const PumpDirectory& target) {
+  const RootPublicKey root_key = unwrap_result(target.read_root_key());
+  OrderImage orders = load_orders(target, root_key);
+  RestoredOrders result;
+  for (const PumpDirectory& source : sources) {
+    result.has_added_orders |= orders.merge_orders(load_orders(source, root_key));
+    if (source.read_root_key().value_or(root_key) == root_key)
+      result.highest_epoch = std::max(result.highest_epoch, Epoch{read_highest_epoch(source)});
   }
-  unwrap_result(
-      write_file_atomically(target.get_root() / kFlashFileName, orders, {.mode = kSecretFileMode}));
+  result.epoch = orders.get_log().get_state().epoch;
+  result.revoked_count = orders.get_log().count_revoked_ids();
+  result.highest_epoch =
+      std::max({result.highest_epoch, result.epoch, Epoch{read_highest_epoch(target)}});
+  if (!result.has_added_orders) return result;
+
+  auto manifest =
+      nlohmann::ordered_json::parse(unwrap_result(read_file(target.get_manifest_path())));
+  // The backup's release may be unable to read the added orders, and must then refuse to start.
+  manifest["version"] = std::max(manifest.at("version").get<int>(), kManifestFormat.version);
+  manifest["epoch"] = to_underlying(result.highest_epoch);
+  write_secret_file(target, target.get_manifest_path().filename(), manifest.dump(2) + '\n');
+  write_secret_file(target, kFlashFileName, orders.get_bytes());
+  return result;
 }
 
 fs::path find_site_list_for_export(const PumpDirectory& directory) {

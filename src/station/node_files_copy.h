@@ -8,9 +8,18 @@ namespace fieldmesh::station {
 /// backup. Call it after copying the database, so that the orders cover every state in that.
 void copy_node_files(const PumpDirectory& source, const PumpDirectory& target);
 
-/// Replaces the orders of `target` with those of `source` if that has reached a higher epoch, so
-/// that a restore forgets no revocation. Does nothing if the files of `source` are unreadable.
-void copy_newer_orders(const PumpDirectory& source, const PumpDirectory& target);
+struct RestoredOrders {
+  /// The backup lacked some of them.
+  bool has_added_orders = false;
+  Epoch epoch{};
+  std::uint32_t revoked_count = 0;
+  /// The highest that any node.json has recorded. It exceeds `epoch` if orders are destroyed.
+  Epoch highest_epoch{};
+};
+
+/// Adds every intact order of `sources` to `target`, a copy of a backup, so that a restore forgets
+/// no revocation. It needs no file of a source but its flash image.
+RestoredOrders merge_orders(std::span<const PumpDirectory> sources, const PumpDirectory& target);
 
 /// Returns the site list of a backup on which no pump has started, and otherwise `sites.json`.
 std::filesystem::path find_site_list_for_export(const PumpDirectory& directory);

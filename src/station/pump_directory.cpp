@@ -25,15 +25,9 @@ Result<T> read_manifest_field(const std::filesystem::path& path,
 }
 
 Database open_read_only(const std::filesystem::path& path) {
-  // A backup of version 0.1.0 is in WAL mode, so SQLite would create files beside it. No daemon has
-  // run in a directory without these two.
-  const bool is_immutable = !std::filesystem::exists(path.parent_path() / "flash.bin") &&
-                            !std::filesystem::exists(path.native() + "-wal") &&
-                            std::filesystem::exists(path);
-  Database database(is_immutable ? fmt::format("file:%{:02X}?immutable=1",
-                                               fmt::join(to_bytes(path.native()), "%"))
-                                 : path.native(),
-                    Database::Access::kReadOnly);
+  if (!std::filesystem::exists(path))
+    throw DatabaseError(fmt::format("{}: {}", path.native(), sqlite3_errstr(SQLITE_CANTOPEN)));
+  Database database(make_read_only_uri(path), Database::Access::kReadOnly);
   if (has_foreign_log(database)) {
     throw DatabaseError(fmt::format(
         "{0} is a backup, and {0}-wal belongs to another database; fieldmeshd moves that log aside "
@@ -100,6 +94,23 @@ Database PumpDirectory::open_readings() const {
 SqlitePumpStore PumpDirectory::open_store() const {
   static SystemWallClock clock;
   return {open_database(), clock};
+}
+
+std::string make_read_only_uri(const std::filesystem::path& path) {
+  // A backup of version 0.1.0 is in WAL mode, so SQLite would create files beside it. No daemon has
+  // run in a directory without these two.
+  const bool is_immutable = !std::filesystem::exists(path.parent_path() / "flash.bin") &&
+                            !std::filesystem::exists(path.native() + "-wal") &&
+                            std::filesystem::exists(path);
+  return fmt::format("file:%{:02X}?{}", fmt::join(to_bytes(path.native()), "%"),
+                     is_immutable ? "mode=ro&immutable=1" : "mode=ro");
+}
+
+std::filesystem::path resolve_directory(const std::filesystem::path& path) {
+  auto resolved =
+      (std::filesystem::weakly_canonical(std::filesystem::absolute(path)) / "").parent_path();
+  if (!std::filesystem::is_symlink(resolved)) return resolved;
+  return resolve_directory(resolved.parent_path() / std::filesystem::read_symlink(resolved));
 }
 
 void adopt_directory_owner(const std::filesystem::path& path) {

@@ -42,6 +42,12 @@ class PumpDirectory {
   Path root_;
 };
 
+/// Returns the URI under which SQLite reads the station database `path` without changing a backup.
+std::string make_read_only_uri(const std::filesystem::path& path);
+
+/// Returns the absolute path without symbolic links, even if their destination does not exist.
+std::filesystem::path resolve_directory(const std::filesystem::path& path);
+
 /// Gives a file that root has created to the owner of its directory, as whom the station runs.
 void adopt_directory_owner(const std::filesystem::path& path);
 

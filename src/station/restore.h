@@ -2,7 +2,8 @@
 #pragma once
 
 #include "station/database_copy.h"
-#include "station/pump_directory.h"
+#include "station/node_files_copy.h"
+#include "station/program_copy.h"
 
 namespace fieldmesh::station {
 
@@ -10,6 +11,8 @@ struct RestoreResult {
   /// Where the previous contents are now. Empty if the directory did not exist.
   std::optional<std::filesystem::path> replaced_directory;
   std::size_t message_count = 0;
+  RestoredOrders orders;
+  RestoredPrograms programs;
 };
 
 /// Makes `target_path` a verified copy of `source`, which is a backup or a plain copy of a data

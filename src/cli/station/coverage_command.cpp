@@ -3,6 +3,7 @@
 #include "cli/station/station_command.h"
 #include "pump_store/system_wall_clock.h"
 #include "station/coverage_json.h"
+#include "station/database_copy.h"
 #include "station/recovery_notice.h"
 #include "station/time_text.h"
 
@@ -69,7 +70,7 @@ std::string format_recovery_notice(const Database& database, const PumpDirectory
 void run_coverage(const CoverageOptions& options, const PumpDirectory& directory, Output& output) {
   const std::shared_ptr<const SiteIndex> sites =
       load_sites(options.site_list_path, {&directory, 1});
-  const Database database = directory.open_database();
+  const Database database = open_migrated_database(directory);
   const NodeId pump_id = unwrap_result(directory.read_pump_id());
   Json coverage = query_coverage(database, *sites, pump_id, options.parameters);
   Json& controllers = coverage.at("controllers");

@@ -12,6 +12,7 @@
 #include "host/site_list.h"
 #include "station/background_tasks.h"
 #include "station/http_server.h"
+#include "station/station_lock.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -82,8 +83,8 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
   const BrokerOptions broker = load_broker_options(options);
   const AccessToken http_token(directory.get_http_token_path());
   const AccessToken mqtt_token(directory.get_mqtt_token_path());
-  const FileDescriptor lock = unwrap_result(
-      add_context("a pump can have only one station", lock_path(directory.get_http_token_path())));
+  const std::vector<FileDescriptor> locks =
+      unwrap_result(add_context("a pump can have only one station", lock_station(directory)));
   const sigset_t stop_signals = block_stop_signals();
   HttpServer server(station, http_token, options.http);
 
