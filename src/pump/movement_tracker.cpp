@@ -28,8 +28,11 @@ void MovementTracker::handle_page(const InventoryPage& page, ControllerRecord& r
 
 void MovementTracker::handle_version(ValveVersion version, ControllerRecord& record) {
   const ValveVersion known = record.valve.version;
-  record.has_unobserved_restart |=
-      is_absent_ && known != ValveVersion{} && known.boot != version.boot;
+  if (known != ValveVersion{} && known.boot != version.boot) {
+    record.has_unobserved_restart |= is_absent_;
+    // After a move, another pump has served it, even if it has no standby.
+    record.has_lost_movements |= record.is_valve_in_doubt && !record.is_doubt_from_boot;
+  }
   is_absent_ = is_boot_unknown_ = false;
 }
 
@@ -66,8 +69,8 @@ void MovementTracker::handle_status(const ValveStatus& status, ControllerRecord&
 }
 
 bool MovementTracker::needs_status(const ControllerRecord& record) const {
-  return !record.has_standby_role && (has_unlisted_movement_ || record.has_lost_movements ||
-                                      record.verified_boot_stream != context_.boot_stream);
+  return !record.has_standby_role &&
+         (has_unlisted_movement_ || record.verified_boot_stream != context_.boot_stream);
 }
 
 bool MovementTracker::has_stored_movements(const ValveStatus& status, std::uint16_t count) const {
