@@ -393,7 +393,7 @@ OTHER_WATERING = [WATERING | {"node": 4}, WATERED | {"node": 4}]
         ([], [create_run("unknown", time_s=125)], {"program_result"}),
         ([RUN], [create_run("unknown")], {"program_waters"}),
         ([RUN], [create_run("unknown"), RESTART | dict(t=50, nodes=[2], disk="keep")], set()),
-        ([], [RESTART | dict(t=20.5, nodes=[1], disk="snapshot")], {"P4"}),
+        ([], [RESTART | dict(t=20.5, nodes=[1], disk="empty")], {"P4", "R5"}),
         ([], [PROGRAM_ALARM], {"program_alarm"}),
         ([IRRIGATION], [IRRIGATION | {"rows": []}], {"irrigation_export"}),
         (
