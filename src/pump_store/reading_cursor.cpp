@@ -26,6 +26,13 @@ std::uint64_t choose_cursor_offset(std::uint64_t previous_offset, InboxCursor la
          std::uniform_int_distribution(kMinRandomStep, kMaxRandomStep)(entropy);
 }
 
+InboxCursor query_last_stored_cursor(const Database& database, NodeId source) {
+  return std::max(
+      database.query_integer<InboxCursor>("SELECT max(cursor) FROM inbox WHERE source = ?", source),
+      database.query_integer<InboxCursor>(
+          "SELECT max(last_cursor) FROM pruned_sources WHERE source IN (0, ?)", source));
+}
+
 }  // namespace
 
 client::CursorRange choose_cursor_range(const client::CursorRanges& ranges, InboxCursor last_shared,
@@ -41,20 +48,29 @@ std::optional<client::CursorRange> choose_renumbering_range(const Database& data
   if (ranges.empty()) return std::nullopt;
   // The disk was lost after the last stored message of each of them.
   InboxCursor last_shared{};
-  for (const NodeId source : sources) {
-    last_shared = std::max(
-        {last_shared,
-         database.query_integer<InboxCursor>("SELECT max(cursor) FROM inbox WHERE source = ?",
-                                             source),
-         database.query_integer<InboxCursor>(
-             "SELECT max(last_cursor) FROM pruned_sources WHERE source IN (0, ?)", source)});
-  }
+  for (const NodeId source : sources)
+    last_shared = std::max(last_shared, query_last_stored_cursor(database, source));
   if (last_shared >= ranges.front().after) return std::nullopt;
   // The first new cursor must exceed the old cursor of `last_cursor`.
   const std::uint64_t message_count = to_underlying(last_cursor) - to_underlying(last_shared);
   return client::CursorRange{last_shared,
                              choose_cursor_range(ranges, last_cursor, now).offset + message_count,
                              last_cursor};
+}
+
+std::set<NodeId> list_earlier_losses(const Database& database, const std::set<NodeId>& sources,
+                                     std::span<const ReadingRange> ranges) {
+  std::set<NodeId> earlier_sources;
+  for (const ReadingRange& range : ranges) {
+    const std::optional<WallTime> sent_at = to_wall_time(range.first_sent_at);
+    if (range.state == RangeState::kPending && sent_at && sources.contains(range.source) &&
+        database.query_integer<bool>(
+            "SELECT received_at_ms > ? FROM inbox WHERE cursor > ? ORDER BY cursor LIMIT 1",
+            *sent_at, query_last_stored_cursor(database, range.source))) {
+      earlier_sources.insert(range.source);
+    }
+  }
+  return earlier_sources;
 }
 
 void append_cursor_range(client::CursorRanges& ranges, const client::CursorRange& range) {

@@ -3,8 +3,10 @@
 
 #include <optional>
 #include <set>
+#include <span>
 
 #include "client/cursor_ranges.h"
+#include "pump/reading_range.h"
 #include "pump_store/database.h"
 
 namespace fieldmesh {
@@ -25,6 +27,12 @@ std::optional<client::CursorRange> choose_renumbering_range(const Database& data
                                                             const client::CursorRanges& ranges,
                                                             const std::set<NodeId>& sources,
                                                             InboxCursor last_cursor, WallTime now);
+
+/// A recognised restore explains a refill, unless the backup comes from a disk that a released
+/// version had started empty. Returns the sources whose lost `ranges` show that: they were sent
+/// before the message that follows the source's last stored one arrived.
+std::set<NodeId> list_earlier_losses(const Database& database, const std::set<NodeId>& sources,
+                                     std::span<const ReadingRange> ranges);
 
 /// Both replace the ranges that begin at or after `range`.
 void append_cursor_range(client::CursorRanges& ranges, const client::CursorRange& range);

@@ -88,8 +88,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   std::optional<CommandMark> next_mark;
   if (const auto mark = std::exchange(command_mark_, std::nullopt))
     try_store_access([&] { next_mark = add_batch_counts(database_, *mark, batch); });
-  if (!batch.refilling_ids.empty())
-    try_store_access([&] { renumber_reused_cursors(batch.refilling_ids); });
+  if (!batch.refilling_ids.empty()) try_store_access([&] { renumber_reused_cursors(batch); });
   const bool includes_range = !is_range_table_damaged_ || !batch.messages.empty();
   std::optional<std::size_t> uncertain_count_before;
   try {
@@ -215,8 +214,12 @@ void SqlitePumpStore::write_cursor_range() try {
   throw;
 }
 
-void SqlitePumpStore::renumber_reused_cursors(const std::set<NodeId>& refilling_ids) {
-  if (disk_loss_log_.has_known_loss(database_)) return;
+void SqlitePumpStore::renumber_reused_cursors(const PumpBatch& batch) {
+  const std::set<NodeId> refilling_ids =
+      disk_loss_log_.has_known_loss(database_)
+          ? list_earlier_losses(database_, batch.refilling_ids, batch.ranges)
+          : batch.refilling_ids;
+  if (refilling_ids.empty()) return;
   choose_due_range();
   if (const auto range = choose_renumbering_range(database_, list_cursor_ranges(), refilling_ids,
                                                   last_cursor_, clock_.get_wall_time())) {

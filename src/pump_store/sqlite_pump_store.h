@@ -103,8 +103,8 @@ class SqlitePumpStore final : public PumpStore {
  private:
   /// Dirties one page, without changing it.
   void rewrite_header();
-  /// See choose_renumbering_range(). It does nothing if a known loss explains `refilling_ids`.
-  void renumber_reused_cursors(const std::set<NodeId>& refilling_ids);
+  /// See choose_renumbering_range(). It does nothing if a known loss explains the batch's refills.
+  void renumber_reused_cursors(const PumpBatch& batch);
   void write_valve_events(const PumpBatch& batch);
   void check_available_space();
   void check_log_size(std::uintmax_t available_bytes);

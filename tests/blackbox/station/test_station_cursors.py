@@ -379,6 +379,25 @@ def test_upgrade_before_the_first_refill_skips_nothing(local_mesh, station):
     assert parse_csv(station.run_command("export", "--after", rows[4][0]).stdout) == rows[5:]
 
 
+def test_restore_before_the_first_refill_skips_nothing(local_mesh, station, tmp_path):
+    """As above, but the database of the old version comes back from a backup."""
+    local_mesh.start_nodes(THIEF)
+    station.deliver_readings(b"refilled", source=THIEF)
+    for node_id in (RELAY, THIEF, PUMP):
+        local_mesh.stop_node(node_id, signal.SIGTERM)
+    station.erase_directory()
+    local_mesh.start_nodes(PUMP)
+    station.insert_old_readings(10)
+    station.execute_sql("station.db", "UPDATE inbox SET received_at_ms = unixepoch() * 1000 + 2000")
+    station.run_command("backup", tmp_path / "backup")
+    restore_pump(station, tmp_path / "backup", "restored directory")
+    local_mesh.start_nodes(THIEF)
+    station.deliver_readings(b"last", source=THIEF)
+    rows = parse_csv(station.run_command("export").stdout)
+    assert [row[6] for row in rows[10:]] == ["refilled", "last"]
+    assert parse_csv(station.run_command("export", "--after=1").stdout) == rows
+
+
 @pytest.mark.parametrize("history", ["no loss", "restored directory", "rolled back"])
 def test_cursors_from_before_an_upgrade_repeat_nothing(local_mesh, station, tmp_path, history):
     """The refilling controller is absent from the backup, or has a reading after the upgrade."""
