@@ -407,8 +407,11 @@ Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
       for (auto* devices : {&lockout.unconfirmed_pumps, &lockout.unconfirmed_controllers}) {
         for (UnconfirmedDevice& device : *devices) device.was_silent = false;
       }
-      lockout.is_pending = !lockout.is_final();
-      if (lockout.is_pending) return lockout;
+      if (!lockout.is_final()) {
+        // A restart does not change the answer, but just after an order that is "Not yet".
+        lockout.is_pending = !summaries.has_new_state;
+        return lockout;
+      }
     } else {
       contact_window = {std::max(window.start, summaries.settled_at)};
     }

@@ -19,6 +19,7 @@ Result<PumpSummaries> fetch_summaries(const RequestSender& send_request, Json pa
                           .timeout = Uptime{result.at("timeout_ms").get<std::int64_t>()},
                           .settled_at = Uptime{result.at("settled_ms").get<std::int64_t>()},
                           .regional_percent = result.at("regional_percent"),
+                          .has_new_state = result.at("has_new_state"),
                           .has_all_contacts = result.at("has_all_contacts"),
                           .revision = result.at("revision"),
                           .epoch = result.at("epoch"),

@@ -41,6 +41,8 @@ struct PumpSummaries {
   Uptime settled_at{};
   /// An answer that excuses a larger share of the controllers waits until then.
   std::size_t regional_percent = 0;
+  /// This boot has stored the state.
+  bool has_new_state = false;
   /// SilenceProof::is_complete.
   bool has_all_contacts = false;
   std::uint64_t revision = 0;

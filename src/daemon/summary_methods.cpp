@@ -81,6 +81,7 @@ Json list_summaries(const SummarizedPump& pump, Request& request) {
           {"silence_ms", kControllerSilenceTime / 1ms},
           {"settled_ms", encode_uptime(exchange.get_contacts().get_settle_time())},
           {"regional_percent", kRegionalSilencePercent},
+          {"has_new_state", exchange.get_contacts().has_new_state()},
           {"has_all_contacts", proof.is_complete},
           {"revision", exchange.get_revision()},
           {"pump", pumps.front().at("pump")},

@@ -34,6 +34,8 @@ class ContactRecorder {
   const std::optional<ContactSnapshot>& get_snapshot() const { return snapshot_; }
   /// Changes with get_snapshot().
   std::uint64_t get_revision() const { return revision_; }
+  /// True if this boot has stored the present state.
+  bool has_new_state() const { return snapshot_at_.has_value(); }
   /// Until then, devices that a healed partition had cut off may still appear.
   Instant get_settle_time() const;
   /// Returns the fields of a summary that is signed now.

@@ -176,6 +176,8 @@ TEST_P(LockoutAnswerTest, SilentControllerStaysSilentThroughRestarts) {
   create_farm(2);
   submit_order(2, 80s);
   run_for(5s);
+  EXPECT_EQ(query_answer(), "Not yet") << "a partition may have healed at the order";
+  run_for(10s);
   EXPECT_EQ(query_answer(), "All reachable");
   for (const std::uint32_t id : {1, 2}) restart_pump(id, /*keeps_snapshot=*/true);
   run_for(10s);
@@ -188,6 +190,8 @@ TEST_P(LockoutAnswerTest, SilentPumpStaysSilentThroughARestartUntilItReturns) {
   run_for(300s);
   submit_order();
   run_for(5s);
+  EXPECT_EQ(query_answer(), "Not yet") << "a partition may have healed at the order";
+  run_for(10s);
   EXPECT_EQ(query_answer(), "All reachable");
   restart_pump(1, /*keeps_snapshot=*/true);
   run_for(100s);
