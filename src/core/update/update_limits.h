@@ -30,6 +30,11 @@ inline constexpr int kFrozenAwakeFrameCount = 320;
 inline constexpr Duration kUpdateAdvertInterval = 1h;
 /// From its boot. A node with neighbours of its own version is reconciled sooner.
 inline constexpr Duration kUnreconciledServingDelay = 12s;
+/// A source on the frozen link counts as one of another version if no link with it follows within
+/// this time.
+inline constexpr Duration kFrozenSourceTimeout = 60s;
+/// Bounds the delay that a source can cause by never reaching the node's state.
+inline constexpr Duration kMaxFrozenSourceTimeout = 10min;
 /// A node offers an activation to its neighbours for at least this long before it restarts.
 inline constexpr Duration kActivationDelay = 10s;
 

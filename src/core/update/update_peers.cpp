@@ -24,6 +24,35 @@ PeerSet UpdatePeers::get_usable_peers() const {
   return peers;
 }
 
+bool UpdatePeers::may_serve_parts(PeerIndex peer) const {
+  const bool is_unconfirmed_pump =
+      environment_.identity.is_pump() && reconciler_.is_state_unconfirmed();
+  if (is_unconfirmed_pump || revocations_.has_lost_orders() || is_awaiting_source_state())
+    return false;
+  return peer == kFrozenPeer || links_.neighbors[peer].state == LinkState::kReady;
+}
+
+void UpdatePeers::record_frozen_part() {
+  const Instant now = environment_.get_time();
+  const NodeId source_id = frozen_link.get_peer_id();
+  if (!transfer_ || transfer_->source_id != source_id ||
+      now >= transfer_->last_part_at + kFrozenSourceTimeout) {
+    transfer_ = {source_id, now, now, is_awaiting_source_state()};
+  }
+  transfer_->last_part_at = now;
+  frozen_link.record_progress();
+}
+
+bool UpdatePeers::is_awaiting_source_state() const {
+  if (!transfer_) return false;
+  const Duration age = environment_.get_time() - transfer_->started_at;
+  const Neighbor* source = links_.neighbors.find_session(transfer_->source_id);
+  const bool has_link =
+      source != nullptr && source->is_alive() && source->heard_at >= transfer_->started_at;
+  if (has_link && source->state != LinkState::kReady) return age < kMaxFrozenSourceTimeout;
+  return (!has_link || transfer_->has_earlier_source) && age < kFrozenSourceTimeout;
+}
+
 NodeId UpdatePeers::get_id(PeerIndex peer) const {
   return peer == kFrozenPeer ? frozen_link.get_peer_id() : links_.neighbors[peer].id;
 }

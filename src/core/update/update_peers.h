@@ -4,6 +4,7 @@
 
 #include <bitset>
 
+#include "core/epoch/reconciler.h"
 #include "core/update/frozen_link.h"
 
 namespace fieldmesh {
@@ -16,15 +17,22 @@ using PeerSet = std::bitset<kPeerCount>;
 
 class UpdatePeers {
  public:
-  UpdatePeers(Environment& environment, Links& links, const RevocationLog& revocations)
+  UpdatePeers(Environment& environment, Links& links, const RevocationLog& revocations,
+              const Reconciler& reconciler)
       : frozen_link(environment, links, revocations),
         environment_(environment),
         links_(links),
-        revocations_(revocations) {}
+        revocations_(revocations),
+        reconciler_(reconciler) {}
 
   /// True if the peer is alive and unrevoked, and has a token left.
   bool is_usable(PeerIndex peer) const;
   PeerSet get_usable_peers() const;
+  /// True if `peer` may get a manifest or a chunk. Such a part must not overtake a revocation, so
+  /// neither end may be known or suspected to lack one.
+  bool may_serve_parts(PeerIndex peer) const;
+  /// The node has stored a part from the frozen link, which compares no revocation states.
+  void record_frozen_part();
   NodeId get_id(PeerIndex peer) const;
   /// The expected transmissions. The frozen link keeps both receivers on, so it is the last resort.
   Cost get_cost(PeerIndex peer) const;
@@ -44,9 +52,23 @@ class UpdatePeers {
   FrozenLink frozen_link;
 
  private:
+  /// A series of parts from the frozen link.
+  struct FrozenTransfer {
+    NodeId source_id{};
+    Instant started_at{};
+    Instant last_part_at{};
+    /// It has begun while the state of an earlier source was unknown.
+    bool has_earlier_source = false;
+  };
+
+  /// True while the source of the last transfer may have an order that the node lacks.
+  bool is_awaiting_source_state() const;
+
   Environment& environment_;
   Links& links_;
   const RevocationLog& revocations_;
+  const Reconciler& reconciler_;
+  std::optional<FrozenTransfer> transfer_;
   /// A new session does not refill its entry, because an insider can start any number.
   std::array<RateLimiter<kUpdatePeerRate>, kPeerCount> budgets_{};
 };

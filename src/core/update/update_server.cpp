@@ -92,7 +92,8 @@ bool UpdateServer::admit_client(const Answer& answer) {
 void UpdateServer::transmit_answer(Answer answer) {
   const UpdateProgress progress = store_.get_progress();
   const auto kind = progress.find_lead_over(answer.peer_progress);
-  const bool is_busy = kind == UpdateKind::kImage && !admit_client(answer);
+  const bool is_busy = kind && (!peers_.may_serve_parts(answer.peer) ||
+                                (kind == UpdateKind::kImage && !admit_client(answer)));
   Burst frames;
   if (kind && !is_busy) add_missing_parts(answer, *kind, frames);
   if (frames.empty()) {

@@ -23,7 +23,7 @@ Updater::Updater(Environment& environment, const UpdatePlatform& platform, Links
       revocations_(revocations),
       reconciler_(reconciler),
       store_(platform, environment.crypto, environment.identity.root_key),
-      peers_(environment, links, revocations),
+      peers_(environment, links, revocations, reconciler),
       server_(environment, peers_, store_),
       fetcher_(environment, peers_, store_),
       advertiser_(environment, links, peers_.frozen_link,
@@ -142,7 +142,7 @@ void Updater::handle_message(PeerIndex peer, ByteView bytes) {
   } else if (const auto* chunk = std::get_if<ChunkMessage>(&*message)) {
     is_stored = fetcher_.handle_chunk(peer, *chunk);
   }
-  if (is_stored && peer == kFrozenPeer) peers_.frozen_link.record_progress();
+  if (is_stored && peer == kFrozenPeer) peers_.record_frozen_part();
 }
 
 void Updater::handle_status(PeerIndex peer, const UpdateStatus& status) {

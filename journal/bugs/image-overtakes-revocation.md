@@ -1,0 +1,19 @@
+# A firmware image reached a revoked node
+
+**Found by** an independent test of updates, in two forms.
+
+**How it showed.** A restored pump that waited for witnesses sent the image and the activation to a thief that its site list named. And at a heal, a node that had missed the revocation fetched
+both files, and passed them to the thief in the seconds before the order arrived.
+
+**Cause.** The updater checked only the node's own list of revoked ids. It ignored the pump's wait, and neither the frozen link nor an unreconciled link session compares states.
+
+**Fix.** One predicate, `may_serve_parts`, makes a source answer "busy". It holds back parts from a neighbour that is not in the source's state, from all peers of a waiting pump or of a node with lost orders,
+and from all peers of a node that fetches over the frozen link, until its link with that source is ready.
+
+**Rejected.** An epoch after the frozen status would also protect a field in which nodes of an older protocol version cannot get the order at all. But it changes the frozen frames.
+
+**Left.** A source with which no link forms within 60 s counts as one of another version. So a node that cannot get the order for longer than that, but gets the image, still passes it on.
+
+**Cost.** An update that crosses a protocol version waits 60 s at the first node behind that boundary. A pump of another version than all its neighbours serves only after `confirm-restore`.
+
+**Test.** `UpdateServingTest` and `UpdateHealTest`.

@@ -1,0 +1,80 @@
+// No part of an update overtakes a revocation on its way to the thief.
+#include "core/update/update_fixture.h"
+#include "core/update/updater.h"
+#include "support/mesh/node_device.h"
+
+namespace fieldmesh::test {
+namespace {
+
+class UpdateServingTest : public UpdateFixture {
+ protected:
+  NodeDevice& add_node(NodeId id, std::initializer_list<NodeId> neighbor_ids = {}) {
+    auto& device = mesh.add_device<NodeDevice>(id, neighbor_ids);
+    device.update_platform = {&hardware[id].get_update_flash(), kTestBoard};
+    device.restart_node();
+    return device;
+  }
+  void stage_image(NodeDevice& device) {
+    Updater& updater = *device.get_node().find_updater();
+    const SignedUpdate image = sign_image(mesh.authority, 1);
+    ASSERT_TRUE(updater.submit_manifest(image.manifest));
+    for (const ChunkMessage& chunk : list_chunk_messages(image))
+      ASSERT_TRUE(updater.submit_chunk(chunk));
+  }
+  static bool has_any_part(NodeDevice& device) {
+    return device.get_node().find_updater()->get_store().get_progress() != UpdateProgress{};
+  }
+  static bool has_image(NodeDevice& device) {
+    return has_any_part(device) && device.get_node().find_updater()->get_store().is_complete();
+  }
+
+  std::map<NodeId, UpdateHardware> hardware;
+  TestMesh mesh;
+};
+
+TEST_F(UpdateServingTest, PumpServesNothingWhileItWaitsForWitnesses) {
+  NodeDevice& pump = add_node(kMeshPumpId);
+  pump.get_pump().get_quarantine().start_quarantine(/*is_restored=*/false);
+  NodeDevice& controller = add_node(NodeId{2}, {pump.id});
+  stage_image(pump);
+  mesh.run_for(5min);
+  EXPECT_FALSE(has_any_part(controller));
+
+  pump.get_pump().get_quarantine().end_quarantine();
+  mesh.run_for(5min);
+  EXPECT_TRUE(has_image(controller));
+}
+
+/// The parameter is true if only the frozen link works at first, and false if only the link does.
+class UpdateHealTest : public UpdateServingTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Links, UpdateHealTest, testing::Bool());
+
+TEST_P(UpdateHealTest, NodeThatLacksTheRevocationPassesNothingToTheThief) {
+  NodeDevice& source = add_node(NodeId{2});
+  NodeDevice& relay = add_node(NodeId{3});
+  NodeDevice& thief = add_node(NodeId{4}, {relay.id});
+  NodeDevice& leaf = add_node(NodeId{5}, {relay.id});
+  ASSERT_TRUE(source.get_node().submit_order(mesh.sign_revocation(thief.id)));
+  stage_image(source);
+  mesh.run_for(60s);
+
+  mesh.should_drop = [&](const FrameHeader& header) {
+    if (header.source != source.id) return false;
+    return GetParam() ? !is_frozen(header.type)
+                      : is_frozen(header.type) || header.type == FrameType::kOrderChunk;
+  };
+  source.restart_node();  // It advertises the image after its boot.
+  mesh.connect_devices(source.id, relay.id);
+  mesh.run_for(45s);
+  ASSERT_EQ(relay.get_status().state.revoked_count, 0);
+  EXPECT_EQ(has_image(relay), GetParam());
+  EXPECT_FALSE(has_any_part(thief));
+
+  mesh.should_drop = nullptr;
+  mesh.run_for(5min);
+  EXPECT_FALSE(has_any_part(thief));
+  EXPECT_TRUE(has_image(leaf));
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
