@@ -42,6 +42,8 @@ class BasicControllerNode final : public BasicNode<MeshMemoryType, ControllerTra
   HighWaterMark get_high_water_mark() const {
     return get_transport().get_store().get_high_water_mark();
   }
+  /// See InboxLog::is_control_log_full().
+  bool is_control_log_full() const { return get_transport().get_store().is_control_log_full(); }
   /// Returns when the valve closes by itself, or nullopt if it is closed.
   std::optional<Instant> get_valve_close_time() const {
     return get_transport().get_valve().get_close_time();

@@ -30,7 +30,11 @@ class ControllerRole final : public NodeRole {
   Node& get_node() override { return node_; }
   bool is_installation_due() override { return node_.is_installation_due(); }
   std::optional<NodeId> get_pump_id() const override { return node_.get_pump_id(); }
-  std::optional<std::string> get_storage_error() const override { return archive_.get_error(); }
+  std::optional<std::string> get_storage_error() const override {
+    if (node_.is_control_log_full())
+      return "the control log in flash.bin is full until a client reads the inbox";
+    return archive_.get_error();
+  }
 
   std::optional<InboxMessage> read_inbox(InboxCursor after) override {
     return archive_.read_message(after);

@@ -1,5 +1,6 @@
 #include "core/epoch/order_store.h"
 
+#include <bitset>
 #include <utility>
 
 #include "core/epoch/id_reader.h"
@@ -246,8 +247,41 @@ bool OrderStore::step_compaction() {
   }
   release_unused_pages();
   if (!log_.discard_pages_after(used_end)) return false;
-  if (log_.get_free_page_count() == free_page_count) relocation_ = Relocation{find_first_in_log()};
+  if (log_.get_free_page_count() != free_page_count) return true;
+  // Successful copies between failed ones would use up the reserve before the oldest page is free.
+  if (const auto position = find_rollback_position()) {
+    may_have_failed_copies_ = !log_.discard_pages_after(*position, RecordLog::Disposal::kErase);
+    load_orders();
+    return !may_have_failed_copies_;
+  }
+  relocation_ = Relocation{find_first_in_log()};
   return true;
+}
+
+LogPosition OrderStore::find_originals_end() const {
+  std::bitset<kMaxStoredOrderCount> is_found;
+  LogPosition end = 0;
+  for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
+    if (record->type != RecordType::kOrderHead) continue;
+    const StoredOrder order(log_, record->position);
+    const auto order_index = order.is_intact() ? find_order(order.read_order_id()) : std::nullopt;
+    if (!order_index || is_found[*order_index] || !order.covers_order(get_order(*order_index)))
+      continue;
+    is_found[*order_index] = true;
+    end = order.get_end();
+  }
+  return is_found.count() == get_order_count() ? end : log_.get_end();
+}
+
+std::optional<LogPosition> OrderStore::find_rollback_position() const {
+  if (!may_have_failed_copies_ || log_.get_free_page_count() >= kReservedPageCount)
+    return std::nullopt;
+  const std::size_t head_bytes =
+      get_order(find_first_in_log()).read_chunk(0).value_or(OrderChunk{}).size();
+  const LogPosition head_position = get_append_position(log_.get_end(), head_bytes);
+  if (head_position == log_.get_end()) return std::nullopt;
+  const LogPosition end = find_originals_end();
+  return get_page(head_position) > get_page(end - 1) + 1 ? std::optional(end) : std::nullopt;
 }
 
 bool OrderStore::copy_next_chunk() {
@@ -260,6 +294,7 @@ bool OrderStore::copy_next_chunk() {
     return true;
   }
   const auto head_position = append_order_chunk(log_, copy_position, *chunk);
+  may_have_failed_copies_ |= !head_position;
   if (!head_position) return false;
   if (chunk_index + 1 < order.get_chunk_count()) {
     relocation_ = Relocation{order_index, chunk_index + 1, *head_position};

@@ -91,6 +91,10 @@ class OrderStore {
   std::size_t find_first_in_log() const;
   void release_unused_pages();
   bool step_compaction();
+  /// Returns where the log would end without the copies of the orders of its oldest page.
+  LogPosition find_originals_end() const;
+  /// Returns that position if failed or interrupted copies have made these take more than a page.
+  std::optional<LogPosition> find_rollback_position() const;
   bool copy_next_chunk();
 
   RecordLog log_;
@@ -101,6 +105,8 @@ class OrderStore {
   std::size_t unchecked_count_ = 0;
   std::optional<LogPosition> new_head_position_;
   std::optional<Relocation> relocation_;
+  /// False from a rollback until the next failure. Any boot may follow an interrupted copy.
+  bool may_have_failed_copies_ = true;
   std::uint32_t load_count_ = 0;
 };
 

@@ -24,6 +24,8 @@ class FlashMessageStore final : public MessageStore {
   /// negligible cost, if there was nothing to do.
   bool step_maintenance() { return inbox_.step_maintenance() || outbox_.step_maintenance(); }
 
+  bool is_control_log_full() const { return inbox_.is_control_log_full(); }
+
   OutboxRange get_outbox_range() const override { return outbox_.get_range(); }
   std::uint8_t get_outbox_percent() const override { return outbox_.get_queued_percent(); }
   tl::expected<MessageId, SendError> append_outbox(StreamId stream, MessageKind kind,

@@ -15,9 +15,8 @@ constexpr std::size_t kCheckpointIntervalBytes = kFlashPageBytes;
 constexpr std::size_t kApplicationIntervalFactor = 4;
 /// With two bases in a page, one corrupt record loses no other message.
 constexpr std::size_t kBaseMessageCount = 2;
-/// The record is only needed on a flash with several other corrupt records.
-constexpr int kRevokedPumpsCopyCount = 4;
-constexpr int kLedgerCopyCount = 2;
+/// What a full message record adds to its payload, with a kind and with its commit marker.
+constexpr std::size_t kMessageOverheadBytes = 8 + 3 + 12 + 1 + kCommitMarkerBytes;
 /// Set in a checkpoint's mark count if a pump history follows the marks.
 constexpr std::uint8_t kHasPumpHistory = 0x40;
 /// Set there if each mark is followed by its InboxMark::begin, which is otherwise 0.
@@ -217,10 +216,6 @@ LogPosition find_last_message_end(const RecordLog& log) {
   return end;
 }
 
-tl::expected<LogPosition, LogError> append_record(RecordLog& log, const Record& record) {
-  return log.append_record(record.type, record.payload);
-}
-
 RequestTag get_request_tag(const InboxMessage& message) {
   const ByteView payload = message.payload;
   if (message.kind != MessageKind::kValve || payload.size() < sizeof(RequestTag)) return {};
@@ -253,8 +248,18 @@ InboxLog::InboxLog(Flash& flash, TagArchive* tag_archive)
     : tag_archive_(tag_archive),
       control_log_(flash, kInboxControlRegion, kSparePageCount),
       application_log_(flash, kInboxApplicationRegion, kSparePageCount) {
-  for (auto record = control_log_.find_record(0); record;
-       record = control_log_.find_record(record->get_end())) {
+  has_parked_records_ = find_parked_records();
+  if (has_parked_records_) load_state_records(application_log_);
+  checkpoint_position_ = 0;
+  load_state_records(control_log_);
+  apply_messages_after_checkpoint();
+  skip_corrupt_cursors();
+  evict_control_page();
+  evict_application_page();
+}
+
+void InboxLog::load_state_records(const RecordLog& log) {
+  for (auto record = log.find_record(0); record; record = log.find_record(record->get_end())) {
     if (record->type == RecordType::kBootCount) {
       checkpoint_.boot_count = Reader(record->payload).read_u16();
     }
@@ -267,7 +272,7 @@ InboxLog::InboxLog(Flash& flash, TagArchive* tag_archive)
       for (Reader reader(record->payload); reader.get_remaining_size() >= sizeof(RequestTag);)
         remember_request_tag(RequestTag{reader.read_u64()});
     }
-    if (const auto message = decode_message(control_log_, *record))
+    if (const auto message = decode_message(log, *record))
       remember_request_tag(get_request_tag(*message));
     auto checkpoint = decode_checkpoint(*record);
     if (!checkpoint) continue;
@@ -275,9 +280,6 @@ InboxLog::InboxLog(Flash& flash, TagArchive* tag_archive)
     checkpoint_ = *checkpoint;
     checkpoint_position_ = record->position;
   }
-  apply_messages_after_checkpoint();
-  skip_corrupt_cursors();
-  evict_oldest_pages();
 }
 
 void InboxLog::skip_to_cursor(InboxCursor last_cursor) {
@@ -306,22 +308,37 @@ bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve
                                const PumpHistory& pump_history) {
   const InboxCheckpoint checkpoint{checkpoint_.last_cursor, marks, valve_record,
                                    checkpoint_.boot_count, pump_history};
-  const auto position = append_record(control_log_, encode_checkpoint(checkpoint));
-  evict_oldest_pages();
+  const auto position =
+      append_control_record(RecordType::kInboxCheckpoint, encode_checkpoint(checkpoint).payload);
   if (!position) return false;
   checkpoint_ = checkpoint;
-  checkpoint_position_ = *position;
-  checkpointed_application_end_ = application_log_.get_end();
+  set_checkpoint_position(*position);
   return true;
+}
+
+Record InboxLog::encode_current_checkpoint() const { return encode_checkpoint(checkpoint_); }
+
+void InboxLog::set_checkpoint_position(LogPosition position) {
+  checkpoint_position_ = position;
+  checkpointed_application_end_ = application_log_.get_end();
+}
+
+std::optional<LogPosition> InboxLog::append_control_record(RecordType type, ByteView payload,
+                                                           int copy_count) {
+  while (make_control_room(payload.size())) {
+    const auto position = control_log_.append_record(type, payload);
+    if (!position) break;
+    if (--copy_count == 0) return *position;
+  }
+  return std::nullopt;
 }
 
 void InboxLog::record_boot() {
   // At its maximum the count is not written, so a restart loop cannot wear out the flash.
   if (checkpoint_.boot_count == UINT16_MAX) return;
   ++checkpoint_.boot_count;
-  if (!refresh_checkpoint()) return;
-  save_boot_count();
-  evict_oldest_pages();
+  if (refresh_checkpoint())
+    append_control_record(RecordType::kBootCount, encode_integer<2>(checkpoint_.boot_count));
 }
 
 bool InboxLog::refresh_checkpoint() {
@@ -331,36 +348,28 @@ bool InboxLog::refresh_checkpoint() {
 
 std::optional<LedgerRecord> InboxLog::read_ledger_record(LedgerKind kind) const {
   std::optional<LedgerRecord> last;
-  for (auto record = control_log_.find_record(0); record;
-       record = control_log_.find_record(record->get_end())) {
-    if (record->type == get_record_type(kind)) last = record->payload;
+  for (const RecordLog* log : {&control_log_, &application_log_}) {
+    for (auto record = log->find_record(0); record; record = log->find_record(record->get_end())) {
+      if (record->type == get_record_type(kind)) last = record->payload;
+    }
+    if (last || !has_parked_records_) break;
   }
   return last;
 }
 
 bool InboxLog::save_ledger_record(LedgerKind kind, const LedgerRecord& record) {
-  const bool is_saved = refresh_checkpoint() && append_ledger_copies(kind, record);
-  evict_oldest_pages();
-  return is_saved;
-}
-
-bool InboxLog::append_ledger_copies(LedgerKind kind, const LedgerRecord& record) {
-  for (int copy_index = 0; copy_index < kLedgerCopyCount; ++copy_index) {
-    if (!control_log_.append_record(get_record_type(kind), record)) return false;
-  }
-  return true;
-}
-
-bool InboxLog::repeat_ledger_record(LedgerKind kind) {
-  const auto record = read_ledger_record(kind);
-  return !record || append_ledger_copies(kind, *record);
+  return refresh_checkpoint() &&
+         append_control_record(get_record_type(kind), record, kLedgerCopyCount);
 }
 
 void InboxLog::record_revoked_pump(NodeId pump_id) {
   if (is_pump_revoked(pump_id) || !refresh_checkpoint()) return;
-  revoked_pump_ids_.push_back_evicting(pump_id);
-  if (!save_revoked_pumps()) revoked_pump_ids_.erase(revoked_pump_ids_.end() - 1);
-  evict_oldest_pages();
+  RevokedPumpIds ids = revoked_pump_ids_;
+  ids.push_back_evicting(pump_id);
+  ByteBuffer<RevokedPumpIds::capacity() * sizeof(NodeId)> payload;
+  for (const NodeId id : ids) Writer(payload).write_node_id(id);
+  if (append_control_record(RecordType::kRevokedPumps, payload, kRevokedPumpsCopyCount))
+    revoked_pump_ids_ = ids;
 }
 
 bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, ByteView payload,
@@ -372,8 +381,11 @@ bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, Byt
       !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history)) {
     return false;
   }
+  if (!make_control_room(
+          kind == MessageKind::kApplication ? 0 : kMessageOverheadBytes + payload.size()))
+    return false;
   const bool is_written = write_message(source, id, kind, payload, tag);
-  evict_oldest_pages();
+  evict_application_page();  // A failed append can have opened a page too.
   return is_written;
 }
 
@@ -410,10 +422,9 @@ bool InboxLog::has_request_tag(RequestTag tag) const {
 bool InboxLog::save_request_tag(RequestTag tag) {
   const bool is_saved =
       refresh_checkpoint() &&
-      control_log_.append_record(RecordType::kRequestTags,
-                                 encode_integer<sizeof(RequestTag)>(to_underlying(tag)));
+      append_control_record(RecordType::kRequestTags,
+                            encode_integer<sizeof(RequestTag)>(to_underlying(tag)));
   if (is_saved) remember_request_tag(tag);
-  evict_oldest_pages();
   return is_saved;
 }
 
@@ -428,7 +439,8 @@ bool InboxLog::has_message_tag(MessageTag tag) const {
 
 void InboxLog::release_messages(InboxCursor cursor) {
   released_cursor_ = std::clamp(cursor, released_cursor_, checkpoint_.last_cursor);
-  evict_oldest_pages();
+  evict_application_page();
+  if (is_control_log_full_ && wipe_failed_appends()) evict_control_page();
 }
 
 void InboxLog::apply_messages_after_checkpoint() {
@@ -471,20 +483,6 @@ void InboxLog::apply_message(const InboxMessage& message) {
   move_last_mark(checkpoint_.marks, {message.id.stream, message.id.sequence + 1});
 }
 
-void InboxLog::save_boot_count() {
-  std::ignore =
-      control_log_.append_record(RecordType::kBootCount, encode_integer<2>(checkpoint_.boot_count));
-}
-
-bool InboxLog::save_revoked_pumps() {
-  Record record{.type = RecordType::kRevokedPumps};
-  for (const NodeId pump_id : revoked_pump_ids_) Writer(record.payload).write_node_id(pump_id);
-  for (int copy_index = 0; copy_index < kRevokedPumpsCopyCount; ++copy_index) {
-    if (!append_record(control_log_, record)) return false;
-  }
-  return true;
-}
-
 void InboxLog::remember_request_tag(RequestTag tag) {
   if (tag == RequestTag{}) return;
   if (RequestTag* known = std::ranges::find(request_tags_, tag); known != request_tags_.end())
@@ -492,47 +490,29 @@ void InboxLog::remember_request_tag(RequestTag tag) {
   request_tags_.push_back_evicting(tag);
 }
 
-bool InboxLog::save_request_tags() {
-  Record record{.type = RecordType::kRequestTags};
-  for (const RequestTag tag : request_tags_) Writer(record.payload).write_u64(to_underlying(tag));
-  return append_record(control_log_, record).has_value();
-}
-
-/// Keeps one page of each log free, for step_maintenance() to erase.
-void InboxLog::evict_oldest_pages() {
-  if (control_log_.get_free_page_count() == 0) {
-    // These records may be in the oldest page.
-    if (checkpoint_.boot_count > 0) save_boot_count();
-    if (!revoked_pump_ids_.empty()) save_revoked_pumps();
-    if (!request_tags_.empty()) save_request_tags();
-    if (repeat_ledger_record(LedgerKind::kHolders) && repeat_ledger_record(LedgerKind::kSeries) &&
-        repeat_ledger_record(LedgerKind::kSettings)) {
-      release_pages_before(
-          control_log_, std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
-    }
-  }
+/// Keeps one page free, for step_maintenance() to erase.
+void InboxLog::evict_application_page() {
   if (application_log_.get_free_page_count() != 0) return;
-  const LogPosition page_end = application_log_.get_begin() + kFlashPageBytes;
   LogPosition unreleased_end = 0;
   if (!scan_messages(application_log_, unreleased_end, released_cursor_) ||
-      unreleased_end > page_end) {
-    release_pages_before(application_log_, page_end);
+      unreleased_end > application_log_.get_begin() + kFlashPageBytes) {
+    release_oldest_page(application_log_);
   }
 }
 
 // An earlier copy would make the controller drop the retransmission of a message that was destroyed
 // with the newest page.
-void InboxLog::release_pages_before(RecordLog& log, LogPosition position) {
+void InboxLog::release_oldest_page(RecordLog& log) {
+  const LogPosition page_end = log.get_begin() + kFlashPageBytes;
   if (tag_archive_ != nullptr) {
-    for (auto record = log.find_record(0);
-         record && get_page(record->position) < get_page(position);
+    for (auto record = log.find_record(0); record && record->position < page_end;
          record = log.find_record(record->get_end())) {
       if (const std::uint64_t tag = read_any_tag(log, *record); tag != 0)
         tag_archive_->add_tag(tag);
     }
     tag_archive_->save_tags();
   }
-  log.release_pages_before(position);
+  log.release_pages_before(page_end);
 }
 
 }  // namespace fieldmesh

@@ -4,7 +4,8 @@
 // advances the last mark by itself, so the message and its mark are one atomic write.
 //
 // Application messages have a log of their own, because they are kept until a client has read
-// them, and valve messages and checkpoints must not wait for that.
+// them, and valve messages and checkpoints must not wait for that. inbox_log_eviction.cpp says how
+// the other log, the control log, always makes room.
 #pragma once
 
 #include "core/transport/outbox_log.h"
@@ -13,6 +14,10 @@
 namespace fieldmesh {
 
 using RevokedPumpIds = StaticVector<NodeId, kRouteCapacity>;
+
+/// The record is only needed on a flash with several other corrupt records.
+inline constexpr int kRevokedPumpsCopyCount = 4;
+inline constexpr int kLedgerCopyCount = 2;
 
 struct InboxCheckpoint {
   InboxCursor last_cursor{};
@@ -60,6 +65,8 @@ class InboxLog {
   [[nodiscard]] bool save_request_tag(RequestTag tag);
   bool has_message_tag(MessageTag tag) const;
   void release_messages(InboxCursor cursor);
+  /// True while the control log refuses writes until a client has read application messages.
+  bool is_control_log_full() const { return is_control_log_full_; }
   [[nodiscard]] bool wipe_failed_appends() {
     return control_log_.wipe_failed_append() && application_log_.wipe_failed_append();
   }
@@ -68,6 +75,10 @@ class InboxLog {
   }
 
  private:
+  struct StateIndex;
+  enum class CopyMode : std::uint8_t { kAll, kDue, kPark };
+
+  void load_state_records(const RecordLog& log);
   /// Separate from append_message(), so that its 1 KiB of stack is free during an eviction.
   bool write_message(NodeId source, MessageId id, MessageKind kind, ByteView payload,
                      MessageTag tag);
@@ -77,20 +88,31 @@ class InboxLog {
   void apply_message(const InboxMessage& message);
   /// Repeats the checkpoint if it is kCheckpointIntervalBytes behind the end of its log.
   bool refresh_checkpoint();
-  bool append_ledger_copies(LedgerKind kind, const LedgerRecord& record);
-  /// Appends the last record of `kind` again, if there is one.
-  bool repeat_ledger_record(LedgerKind kind);
-  void save_boot_count();
-  bool save_revoked_pumps();
+  Record encode_current_checkpoint() const;
+  void set_checkpoint_position(LogPosition position);
+  /// Returns the position of the last copy.
+  std::optional<LogPosition> append_control_record(RecordType type, ByteView payload,
+                                                   int copy_count = 1);
   void remember_request_tag(RequestTag tag);
-  bool save_request_tags();
-  void evict_oldest_pages();
-  /// Gives `tag_archive_` the tags in the pages of `log` before that of `position`, and releases
-  /// them.
-  void release_pages_before(RecordLog& log, LogPosition position);
+  void evict_application_page();
+  /// Gives `tag_archive_` the tags in that page first.
+  void release_oldest_page(RecordLog& log);
   bool is_archived_tag(std::uint64_t tag) const {
     return tag_archive_ != nullptr && tag_archive_->contains_tag(tag);
   }
+
+  // In inbox_log_eviction.cpp.
+  /// True if the application log has a kind of state record that the control log lacks.
+  bool find_parked_records() const;
+  /// Precedes each append to the control log, which then leaves a page free.
+  [[nodiscard]] bool make_control_room(std::size_t payload_bytes);
+  /// Returns true if the control log has a free page.
+  bool evict_control_page();
+  /// Frees a page of a control log that has no room for its due records.
+  bool free_full_control_log();
+  [[nodiscard]] tl::expected<void, LogError> copy_state_records(CopyMode mode);
+  std::optional<Record> build_state_record(std::size_t kind, const StateIndex& index) const;
+  bool has_only_copies(LogPosition page_begin) const;
 
   TagArchive* tag_archive_;
   RecordLog control_log_;
@@ -106,6 +128,8 @@ class InboxLog {
   StaticVector<RequestTag, kRequestTagCount> request_tags_;
   LogPosition checkpoint_position_ = 0;
   LogPosition checkpointed_application_end_ = 0;
+  bool has_parked_records_ = false;
+  bool is_control_log_full_ = false;
 };
 
 }  // namespace fieldmesh

@@ -182,7 +182,13 @@ bool OutboxLog::complete_message(MessageState state) {
     return complete_in_marker(*message_record, state);
   }
   Record record = encode_completion({sequence, state});
-  return append_record(record).has_value();
+  const auto position = append_record(record);
+  if (position != tl::unexpected(LogError::kFull)) return position.has_value();
+  // Failed appends have used up the reserve, and only completions can free a page. Until a later
+  // one is written, a restart finds this message queued, as after a corrupt completion.
+  range_.first_queued = sequence + 1;
+  evict_completed_pages();
+  return true;
 }
 
 std::optional<SpilledLedger> OutboxLog::read_spilled_ledger(LogPosition position) const {

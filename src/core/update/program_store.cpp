@@ -81,10 +81,21 @@ std::optional<std::size_t> ProgramStore::find_free_entry() const {
 }
 
 bool ProgramStore::confirm_serial(std::uint32_t serial) {
+  // A retry must not use up another entry, so it continues one that a failed write has begun.
+  if (read_confirmed_serial() == serial) return flash_.sync_writes();
+  const auto entry =
+      encode_integer<sizeof(SerialEntry)>(std::uint64_t{serial} << 32U | std::uint32_t{~serial});
   const auto address = find_free_entry();
-  return address &&
-         flash_.write_bytes(*address, encode_integer<sizeof(SerialEntry)>(
-                                          std::uint64_t{serial} << 32U | std::uint32_t{~serial})) &&
+  if (!address) return false;
+  bool is_begun = false;
+  if (*address != kSerialLogAddress && !has_flash_mark(flash_, *address - kFlashWordBytes)) {
+    FlashWord first_word;
+    flash_.read_bytes(*address - sizeof(SerialEntry), first_word);
+    is_begun = Reader(first_word).read_u32() == serial;
+  }
+  return (is_begun ? flash_.write_bytes(*address - kFlashWordBytes,
+                                        ByteView(entry).last(kFlashWordBytes))
+                   : flash_.write_bytes(*address, entry)) &&
          flash_.sync_writes();
 }
 
