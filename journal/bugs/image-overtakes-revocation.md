@@ -10,10 +10,13 @@ both files, and passed them to the thief in the seconds before the order arrived
 **Fix.** One predicate, `may_serve_parts`, makes a source answer "busy". It holds back parts from a neighbour that is not in the source's state, from all peers of a waiting pump or of a node with lost orders,
 and from all peers of a node that fetches over the frozen link, until its link with that source is ready.
 
+**Wrong guess.** At first no waiting pump served anything. A black-box test then stalled: a pump that restarts into the new protocol version has no witness until it has served the image. So after an ordinary start it serves
+what it already held. An unnoticed rollback also rolls back the image, to a time when the thief was not revoked.
+
 **Rejected.** An epoch after the frozen status would also protect a field in which nodes of an older protocol version cannot get the order at all. But it changes the frozen frames.
 
 **Left.** A source with which no link forms within 60 s counts as one of another version. So a node that cannot get the order for longer than that, but gets the image, still passes it on.
 
-**Cost.** An update that crosses a protocol version waits 60 s at the first node behind that boundary. A pump of another version than all its neighbours serves only after `confirm-restore`.
+**Cost.** An update that crosses a protocol version waits 60 s at the first node behind that boundary.
 
 **Test.** `UpdateServingTest` and `UpdateHealTest`.

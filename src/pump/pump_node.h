@@ -18,6 +18,7 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
             },
             find_highest_state(store)) {
     get_quarantine().set_summary_exchange(get_summary_exchange());
+    get_quarantine().set_updater(find_updater());
     get_quarantine().start_quarantine(/*is_restored=*/false);
   }
 

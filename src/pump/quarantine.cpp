@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/update/updater.h"
 #include "pump/pump_limits.h"
 #include "pump/summary_exchange.h"
 
@@ -29,6 +30,10 @@ void Quarantine::start_quarantine(bool is_restored, FarmRecords records, bool wa
   digest_.reset();
   refresh_state();
   set_active(true);
+  // A pump that restarts into another protocol version has no witness until it has served the
+  // image. A rollback of its whole disk also rolls back that image, which the thief could then get.
+  if (updater_ != nullptr)
+    updater_->set_parts_predate_revocations(!is_restored_ && !has_started_empty_ && !is_outdated_);
 }
 
 void Quarantine::end_quarantine() {

@@ -18,6 +18,7 @@
 namespace fieldmesh {
 
 class SummaryExchange;
+class Updater;
 
 /// The farm's site list, which may outlive the pump's stores.
 struct FarmRecords {
@@ -60,6 +61,8 @@ class Quarantine {
 
   /// Lets the other pumps of `summaries` be witnesses.
   void set_summary_exchange(SummaryExchange& summaries) { summaries_ = &summaries; }
+  /// `updater` may be null. Each start tells it whether it may serve without witnesses.
+  void set_updater(Updater* updater) { updater_ = updater; }
   /// Discards all witnesses. `is_restored` is true if the store is known to be a copy.
   /// `was_empty` is true if an earlier boot has started empty, and none has confirmed its state
   /// since. The store may then have the record of a thief that was sent a close.
@@ -111,6 +114,7 @@ class Quarantine {
   const TransportContext& context_;
   ControllerLister list_controllers_;
   SummaryExchange* summaries_ = nullptr;
+  Updater* updater_ = nullptr;
   FarmRecords records_;
   bool is_active_ = false;
   bool is_restored_ = false;

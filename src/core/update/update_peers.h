@@ -50,6 +50,8 @@ class UpdatePeers {
   void refill_budgets() { budgets_ = {}; }
 
   FrozenLink frozen_link;
+  /// See Updater::set_parts_predate_revocations().
+  bool do_parts_predate_revocations = false;
 
  private:
   /// A series of parts from the frozen link.

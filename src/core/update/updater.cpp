@@ -216,6 +216,7 @@ void Updater::finish_step() {
 }
 
 void Updater::announce_progress(const UpdateProgress& progress) {
+  set_parts_predate_revocations(false);
   const Instant now = environment_.get_time();
   bool has_news = now - std::exchange(progressed_at_, now) >
                   kReannouncementIntervals * peers_.get_request_interval(0);

@@ -34,6 +34,11 @@ class Updater final : public FrameSource {
 
   /// An order may have moved the controller to a pump that the activation names.
   void handle_state_change();
+  /// True says that the stored parts are older than any revocation that the node may lack. A pump
+  /// then serves them without witnesses, until it stores another part.
+  void set_parts_predate_revocations(bool do_predate) {
+    peers_.do_parts_predate_revocations = do_predate;
+  }
   /// Takes the frames of is_frozen().
   void handle_frozen_frame(const Frame& frame);
   void handle_link_frame(const AuthenticatedFrame& frame);

@@ -45,6 +45,28 @@ TEST_F(UpdateServingTest, PumpServesNothingWhileItWaitsForWitnesses) {
   EXPECT_TRUE(has_image(controller));
 }
 
+TEST_F(UpdateServingTest, RestartedPumpServesOnlyAnImageThatPredatesEachMissingRevocation) {
+  enum class Start : std::uint8_t { kRestored, kOutdated, kStagedAfterwards, kOrdinary };
+  NodeDevice& pump = add_node(kMeshPumpId);
+  NodeDevice& witness = add_node(NodeId{2}, {pump.id});
+  mesh.run_for(60s);
+  mesh.disconnect_devices(pump.id, witness.id);
+  NodeDevice& stranger = add_node(NodeId{3}, {pump.id});
+  // Only the frozen link works, as between two protocol versions.
+  mesh.should_drop = [](const FrameHeader& header) { return !is_frozen(header.type); };
+  for (const Start start :
+       {Start::kStagedAfterwards, Start::kRestored, Start::kOutdated, Start::kOrdinary}) {
+    pump.restart_node();
+    pump.get_pump().get_quarantine().start_quarantine(
+        start == Start::kRestored,
+        {.revoked_ids = start == Start::kOutdated ? std::set{stranger.id} : std::set<NodeId>{}});
+    if (start == Start::kStagedAfterwards) stage_image(pump);
+    mesh.run_for(5min);
+    ASSERT_TRUE(pump.get_pump().get_quarantine().is_active());
+    EXPECT_EQ(has_any_part(stranger), start == Start::kOrdinary) << int{to_underlying(start)};
+  }
+}
+
 /// The parameter is true if only the frozen link works at first, and false if only the link does.
 class UpdateHealTest : public UpdateServingTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(Links, UpdateHealTest, testing::Bool());
