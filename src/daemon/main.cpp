@@ -34,6 +34,7 @@ Result<> run_node(const DaemonOptions& options) {
   FIELDMESH_TRY_ASSIGN(const RadioFactory create_radio, prepare_radio(io_context, options));
   FIELDMESH_TRY_ASSIGN(DataDirectory directory,
                        DataDirectory::open_directory(options.data_directory, identity));
+  remove_temporary_files(options.data_directory);  // Repeated kills would fill the disk.
   // The files may be a fresh copy, and the stores sync only what they write themselves.
   if (const Result<> result = sync_files(options.data_directory); !result)
     spdlog::warn("{}", result.error().message);

@@ -1,6 +1,7 @@
 #include "host/file.h"
 
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -11,6 +12,9 @@ namespace fieldmesh {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kTemporarySuffix = ".tmp-XXXXXX";
+constexpr const char* kTemporaryPattern = "*.tmp-??????";
 
 fs::path get_parent_directory(const fs::path& path) {
   return path.has_parent_path() ? path.parent_path() : fs::path(".");
@@ -68,9 +72,10 @@ Result<std::string> read_file(const fs::path& path, std::size_t max_size) {
 
 Result<> write_file_atomically(const fs::path& path, std::string_view contents,
                                WriteOptions options) {
-  std::string temporary_path = path.native() + ".tmp-XXXXXX";
+  std::string temporary_path = path.native() + kTemporarySuffix;
   const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_open()) return make_failure("cannot write {}: {}", path.native(), describe_errno());
+  ::flock(file.get(), LOCK_SH | LOCK_NB);  // For remove_temporary_files(), if locks are supported.
 
   const bool is_written = ::fchmod(file.get(), options.mode) == 0 &&
                           write_contents(file, contents) &&
@@ -148,6 +153,16 @@ Result<> sync_files(const fs::path& directory) {
       result = std::move(file_result);
   }
   return result;
+}
+
+void remove_temporary_files(const fs::path& directory) {
+  std::error_code ignored_error;
+  for (const auto& entry : fs::recursive_directory_iterator(
+           directory, fs::directory_options::skip_permission_denied, ignored_error)) {
+    if (::fnmatch(kTemporaryPattern, entry.path().filename().c_str(), 0) == 0 &&
+        entry.is_regular_file(ignored_error) && lock_path(entry.path()))
+      ::unlink(entry.path().c_str());
+  }
 }
 
 Result<> sync_file_system(const fs::path& directory) { return sync_path(directory, ::syncfs); }

@@ -69,6 +69,9 @@ struct WriteOptions {
 /// Makes the creation, renaming and removal of the entries of `directory` durable.
 [[nodiscard]] Result<> sync_directory(const std::filesystem::path& directory);
 
+/// Removes what killed callers of write_file_atomically() have left below `directory`, if possible.
+void remove_temporary_files(const std::filesystem::path& directory);
+
 /// Makes the files and directories below `directory` durable, and returns the last failure. It
 /// releases the POSIX locks that this process holds on them.
 [[nodiscard]] Result<> sync_files(const std::filesystem::path& directory);
