@@ -10,7 +10,7 @@ namespace {
 using station::WateringResult;
 using std::chrono::milliseconds;
 
-constexpr std::chrono::seconds kStepDuration{150};
+constexpr std::chrono::seconds kStepDuration{200};
 constexpr std::size_t kStepCount = 3;
 constexpr Duration kTickInterval = 500ms;
 /// A transmission of an open is valid for this long after its withdrawal.
@@ -53,6 +53,7 @@ class ProgramSimulation : HolderTestbed {
   struct PumpImage {
     Disk disk;
     EventTable events;
+    station::ProgramRun run;
   };
 
   bool draw_chance(double probability) { return std::bernoulli_distribution(probability)(random_); }
@@ -164,9 +165,10 @@ class ProgramSimulation : HolderTestbed {
       return;
     }
     log_action("open");
-    if (draw_chance(0.5)) cut_controller();
+    if (draw_chance(0.7)) cut_controller();
     if (pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 100s, 3s}))
       record_takeover(/*is_close=*/false);
+    pause_program();
   }
   void restart_controller() {
     log_action("controller restart");
@@ -243,11 +245,11 @@ class ProgramSimulation : HolderTestbed {
   /// The controller can reveal only a loss of something that it has seen.
   void roll_back_pump() {
     log_action("pump image");
-    PumpImage image{draw_chance(0.2) ? Disk{} : pump.disk, events_};
+    PumpImage image{draw_chance(0.2) ? Disk{} : pump.disk, events_, run_};
     image.disk.pump_store.set_disk_full(false);
     const std::size_t count = pump.read_numbers().size();
     if (draw_chance(0.5)) send_close(pump);
-    schedule_repair(120s, [this, image, count, fault_count = ++disk_fault_count_] {
+    schedule_repair(300s, [this, image, count, fault_count = ++disk_fault_count_] {
       const MessageNumbers numbers = pump.read_numbers();
       if (fault_count != 1 || disk_fault_count_ != 1 || numbers.size() <= count + 1 ||
           has_failover() || !controller.acknowledged.contains(numbers.back())) {
@@ -256,6 +258,13 @@ class ProgramSimulation : HolderTestbed {
       log_action("pump rollback");
       replace_disk(pump, image.disk);
       events_ = image.events;
+      // programs.db can be on the same file system. Nothing can reveal a pause that it loses.
+      if (!run_.is_stopped && !has_clock_step_ && draw_chance(0.6)) {
+        run_ = image.run;
+        final_results_ = {};
+        is_finished_ = false;
+      }
+      if (draw_chance(0.6)) cut_controller();
       observe_commits();
       if (is_in_run())
         forbidden_from_ = std::min(forbidden_from_, environment.now + kMaxOpenTransit);
