@@ -27,3 +27,15 @@ So a restart counts as a movement if the controller has a standby and the pump m
 One case remains: only that controller is cut off from a running pump, a standby closes it, and its disk returns to an image from within that cut.
 
 **Cost.** A status has 12 more bytes. Each valve command updates one more row. A valve that restarts during a run and an outage of its pump stays dry, with an alarm.
+
+**Measured** on four shared cores, with 5 ms added to each sync of the pump, for 3,333 valves of which 3,331 are off. The opens were stored 0.8, 1.3 and 1.6 s after the start,
+and the closes 1.4, 1.4 and 1.7 s after a pause. In 0.4.0 only about 370 of them ever got an open.
+
+**What `ProgramFaultTest` found** in the new code.
+
+- A controller's rollback can report a restart for an open that has run to its end, which was then repeated for a few seconds (seed 25725). No retry now follows once the last open may have ended by itself.
+- A restart during a move was trusted if the controller had no standby (seed 52732).
+
+It fails under six mutations: no comparison of counts, no wait for the pump's position, a trusted restart in a failover, a foreign movement as an override, an unproven miss, and a stop that skips a valve with a queued open.
+The last two passed at first, until it also rolled back the run's record and paused after an operator's open. It uses `RunDecider`, so it cannot be built against 0.4.0.
+It has one controller and no daemon, so it checks neither the limit nor the export.
