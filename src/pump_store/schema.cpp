@@ -1,11 +1,10 @@
 #include "pump_store/schema.h"
 
 #include "host/file.h"
-#include "pump_store/controller_rows.h"
 #include "pump_store/database_checks.h"
 #include "pump_store/database_files.h"
 #include "pump_store/inbox_checks.h"
-#include "pump_store/range_migration.h"
+#include "pump_store/migration_script.h"
 
 namespace fieldmesh {
 namespace {
@@ -17,13 +16,7 @@ constexpr int kApplicationId = 0x464D5348;  // "FMSH"
 /// One transaction, so that a crash leaves the database at `version`. A full disk defers it.
 void migrate_schema(Database& database, int version) {
   if (version == kSchemaVersion) return;
-  std::string sql;
-  for (int next_version = version + 1; next_version <= kSchemaVersion; ++next_version) {
-    sql += kMigrations.at(next_version - 1);
-    if (next_version == 6 && version > 0) sql += make_range_migration(database, version);
-    if (next_version == kFirstChecksumVersion) sql += make_trailer_migration(database);
-  }
-  database.commit_or_defer_script(fmt::format("{} PRAGMA user_version = {}", sql, kSchemaVersion));
+  database.commit_or_defer_script(make_migration_script(database, version));
 }
 
 /// The file appears atomically with its schema, so an existing file without one is damaged.
