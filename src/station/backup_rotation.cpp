@@ -49,8 +49,11 @@ bool holds_backup(Backup& holder, const Backup& backup, const std::function<bool
   if (&holder == &backup || holder.path.empty() || !backup.contents.is_held_by(directory))
     return false;
   if (!holder.is_intact) {
-    holder.is_intact = try_store_access(
-        [&] { verify_station_database(directory.get_database_path(), is_cancelled); });
+    holder.is_intact = false;
+    try_store_access([&] {
+      verify_station_database(directory.get_database_path(), is_cancelled);
+      holder.is_intact = !has_damaged_programs(directory);
+    });
     if (is_cancelled()) throw std::runtime_error("interrupted");
     if (!*holder.is_intact) spdlog::warn("the backup {} is damaged", holder.path.native());
   }

@@ -19,13 +19,38 @@ std::optional<std::string> validate_definition(std::string_view definition) {
   }
 }
 
+/// Requires readable definitions. If another page is damaged, the copy has no runs.
+void copy_programs(const PumpDirectory& source, const PumpDirectory& target) {
+  try {
+    return ProgramStore(source).copy_to(target);
+  } catch (const CorruptDatabaseError& error) {
+    spdlog::warn("the copy has the programs without their runs: {}", error.what());
+  }
+  fs::remove(target.get_program_path());
+  ProgramStore::create_file(target);
+  Database copy(target.get_program_path(), Database::Access::kReadWrite);
+  const Database database(source.get_program_path(), Database::Access::kReadOnly);
+  copy.run_transaction([&] {
+    for (Query row = database.start_query(
+             "SELECT name, definition, is_paused, effective_at_ms FROM programs");
+         row.fetch_row();) {
+      copy.execute_statement(
+          "INSERT INTO programs (name, definition, is_paused, effective_at_ms, is_restored) "
+          "VALUES (?, ?, ?, ?, 1)",
+          row.get_blob(0), row.get_blob(1), row.get_integer<bool>(2), row.get_time(3));
+    }
+  });
+}
+
 /// A file without programs proves their deletion only if it has a run, or continues the backup.
 /// Version 0.4.0 also created one for a query.
 bool has_deleted_programs(const PumpDirectory& previous, const PumpDirectory& backup) {
-  if (Database(previous.get_program_path(), Database::Access::kReadOnly)
-          .query_integer<bool>("SELECT 1 FROM runs")) {
-    return true;
-  }
+  bool has_run = false;
+  try_store_access([&] {
+    has_run = Database(previous.get_program_path(), Database::Access::kReadOnly)
+                  .query_integer<bool>("SELECT 1 FROM runs");
+  });
+  if (has_run) return true;
   const client::BootHistory boots = previous.read_boots().value_or(client::BootHistory{});
   const client::BootHistory backup_boots = backup.read_boots().value_or(client::BootHistory{});
   return !backup_boots.empty() &&
@@ -40,15 +65,11 @@ std::optional<ProgramDefinitions> read_program_definitions(const PumpDirectory& 
   const Database database(directory.get_program_path(), Database::Access::kReadWrite);
   ProgramDefinitions definitions;
   try {
-    for (const char* table : {"programs", "runs"}) database.verify_table(table);
+    database.verify_table("programs");
     for (Query row = database.start_query("SELECT name, definition FROM programs");
          row.fetch_row();) {
       definitions.emplace(to_string_view(row.get_blob(0)),
                           validate_definition(to_string_view(row.get_blob(1))));
-    }
-    if (Query row = database.start_query("PRAGMA quick_check(1)");
-        !row.fetch_row() || to_string_view(row.get_blob(0)) != "ok") {
-      return std::nullopt;
     }
   } catch (const CorruptDatabaseError&) {
     return std::nullopt;
@@ -60,11 +81,22 @@ std::optional<ProgramDefinitions> read_program_definitions(const PumpDirectory& 
   return definitions;
 }
 
+bool has_damaged_programs(const PumpDirectory& directory) {
+  if (!fs::exists(directory.get_program_path())) return false;
+  try {
+    const Database database(directory.get_program_path(), Database::Access::kReadOnly);
+    Query row = database.start_query("PRAGMA integrity_check(1)");
+    return !row.fetch_row() || to_string_view(row.get_blob(0)) != "ok";
+  } catch (const CorruptDatabaseError&) {
+    return true;
+  }
+}
+
 void copy_readable_programs(const PumpDirectory& source, const PumpDirectory& target) {
   if (!fs::exists(source.get_program_path())) return;
   bool is_readable = false;
   try_store_access([&] { is_readable = read_program_definitions(source).has_value(); });
-  if (is_readable) return ProgramStore(source).copy_to(target);
+  if (is_readable) return copy_programs(source, target);
   spdlog::warn("the copy has no programs: {} is unreadable", source.get_program_path().native());
 }
 
@@ -79,7 +111,7 @@ RestoredPrograms restore_programs(const PumpDirectory& previous, const PumpDirec
   if (!result.is_from_previous) return result;
 
   fs::remove(staging.get_program_path());
-  ProgramStore(previous).copy_to(staging);
+  copy_programs(previous, staging);
   Database database(staging.get_program_path(), Database::Access::kReadWrite);
   for (const auto& [name, definition] : saved) {
     if (!current->contains(name)) {

@@ -10,9 +10,12 @@ namespace fieldmesh::station {
 /// By name. A definition that cannot be parsed is nullopt.
 using ProgramDefinitions = std::map<std::string, std::optional<std::string>>;
 
-/// Returns nullopt if programs.db is missing or damaged, or has an unknown schema. Throws
-/// DatabaseError if it is inaccessible.
+/// Returns nullopt if programs.db is missing or has an unknown schema, or its table of programs is
+/// damaged. Throws DatabaseError if it is inaccessible. It reads no run, and so delays no pause.
 std::optional<ProgramDefinitions> read_program_definitions(const PumpDirectory& directory);
+
+/// Reads all of programs.db, if it exists.
+bool has_damaged_programs(const PumpDirectory& directory);
 
 /// Copies the programs of `source` if they are readable, and otherwise logs a warning. Throws if
 /// the copy fails.

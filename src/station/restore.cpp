@@ -65,7 +65,9 @@ std::vector<FileDescriptor> lock_target(const PumpDirectory& target) {
 
 /// Takes over what an interrupted restore has left. The lock excludes a concurrent one.
 FileDescriptor prepare_staging_directory(const fs::path& path) {
-  unwrap_result(ensure_directory(path, kSecretDirectoryMode));
+  unwrap_result(ensure_directory(path.parent_path()));
+  if (::mkdir(path.c_str(), kSecretDirectoryMode) != 0 && errno != EEXIST)
+    throw ServiceError(kInternalError, "cannot create {}: {}", path.native(), describe_errno());
   FileDescriptor lock = unwrap_result(lock_path(path));
   for (const fs::directory_entry& entry : fs::directory_iterator(path)) fs::remove_all(entry);
   return lock;

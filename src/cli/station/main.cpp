@@ -1,4 +1,7 @@
 // fieldmesh-station: the operator's interfaces of one pump, in a process beside its fieldmeshd.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include "cli/station/station_command.h"
 
 namespace fieldmesh::station {
@@ -20,6 +23,8 @@ void add_commands(CLI::App& app) {
 }  // namespace fieldmesh::station
 
 int main(int argc, char** argv) {
+  // The standard output has only the result.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("station"));
   return fieldmesh::run_command_line("fieldmesh-station",
                                      "Serve, export, back up, restore and prune the data of a pump",
                                      fieldmesh::station::add_commands, argc, argv);

@@ -1,5 +1,4 @@
 #include <malloc.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
 
@@ -73,7 +72,6 @@ void print_url(const std::string& url, const AccessToken& token, const std::stri
 
 void run_serve(const ServeOptions& options, const PumpDirectory& directory, Output& output) {
   configure_allocators();
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("station"));
   StationContext station(directory,
                          options.site_list_path.value_or(directory.get_site_list_path()));
   // The snapshot stays in use if the file becomes unusable. A missing or invalid file only raises

@@ -8,7 +8,7 @@ import pytest
 from daemon.test_replaced_database import call_pump, export_payloads
 from released import released_data
 from station.test_restore_command import read_files, restore_from
-from support.database_damage import flip_bit, query_rows
+from support.database_damage import erase_page, flip_bit, list_leaf_pages, query_rows
 from support.local_mesh import PUMP, RELAY, THIEF
 
 
@@ -150,6 +150,15 @@ def test_damaged_definition_is_repaired_and_pauses_stay(station, program_backup)
     assert (result["programs_from"], result["repaired_programs"]) == ("previous", ["dawn"])
 
 
+def test_damaged_runs_undo_no_pause(station, program_backup):
+    run_program_command(station, "pause", "dawn")
+    stop_nodes(station)
+    path = station.directory / "programs.db"
+    erase_page(path, list_leaf_pages(path, "runs")[0])
+    restore_from(station, program_backup)
+    assert list_programs(station.directory) == {"dawn": (True, 1), "dusk": (True, 0)}
+
+
 @pytest.mark.parametrize("fault", ["no schema", "later version", "no rows after a loss"])
 def test_unusable_programs_give_way_to_the_backup(station, program_backup, fault):
     stop_nodes(station)
@@ -180,7 +189,7 @@ def test_deleted_programs_stay_deleted_and_are_named(station, program_backup):
 def test_unknown_program_schema_prevents_no_backup(station, program_backup, tmp_path):
     flip_bit(station.directory / "programs.db", 63, 0x40)
     result = station.run_command("backup", tmp_path / "second")
-    assert "has no programs" in result.stdout + result.stderr
+    assert "has no programs" in result.stderr
     assert "saved" in station.run_command("export", "-d", tmp_path / "second").stdout
 
 
