@@ -39,3 +39,6 @@ and the closes 1.4, 1.4 and 1.7 s after a pause. In 0.4.0 only about 370 of them
 It fails under six mutations: no comparison of counts, no wait for the pump's position, a trusted restart in a failover, a foreign movement as an override, an unproven miss, and a stop that skips a valve with a queued open.
 The last two passed at first, until it also rolled back the run's record and paused after an operator's open. It uses `RunDecider`, so it cannot be built against 0.4.0.
 It has one controller and no daemon, so it checks neither the limit nor the export.
+
+**What an independent test of the fix found.** A controller that restarted before the status of the run's own open arrived had an unexplained movement, and stayed dry. The pump now waits for that open's report.
+A lost disk or a restart during a move was dated at the next status's boot, which could be a plain restart in a later run. It is now dated no later than when the pump found it.

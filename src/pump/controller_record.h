@@ -53,6 +53,8 @@ struct ControllerRecord {
   /// Since that count, the controller has restarted while another pump may have served it. A
   /// rollback of its disk to an image from that time leaves no trace.
   bool has_unobserved_restart = false;
+  /// When either was last set, at the latest; empty during that segment. It is not stored.
+  std::optional<Instant> history_gap_at = Instant{};
   /// When something other than this disk's commands last moved the valve, at the latest.
   WallTime other_pump_command_at{};
   /// When the controller last started with a disk that may lack movements of its valve.

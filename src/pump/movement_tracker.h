@@ -30,6 +30,8 @@ class MovementTracker {
 
  private:
   void handle_version(ValveVersion version, ControllerRecord& record);
+  /// Accounts for the change of the count. Returns false if that must wait for a report.
+  bool account_movements(const ValveStatus& status, ControllerRecord& record);
   /// True if the last `count` movements in `status` are commands in the store.
   bool has_stored_movements(const ValveStatus& status, std::uint16_t count) const;
   /// `age` is on the controller's clock. Returns the wall time of the movement.

@@ -203,6 +203,7 @@ ValveOutcome ValveSender::bind_command(QueuedCommand& command, const ValveStatus
   }
   if (const auto start = command.run_start) {
     if (*start <= foreign_movement_at_) return foreign_movement_outcome_;
+    if (has_undecided_movements_) return ValveOutcome::kNone;
     // A rollback at this pump's start may have removed a close that it never delivered.
     if (*start <= Instant{} && writes_.has_found_loss()) return ValveOutcome::kPrecedesOtherPump;
     if (*start <= Instant{} && record.verified_boot_stream != context_.boot_stream)
@@ -228,6 +229,8 @@ ValveOutcome ValveSender::bind_command(QueuedCommand& command, const ValveStatus
 }
 
 void ValveSender::handle_report(const ValveReport& report) {
+  if (transmitted_open_ && transmitted_open_->id == report.command_id)
+    transmitted_open_->is_reported = true;
   const auto command = std::ranges::find(queue_, report.command_id, &Command::id);
   if (command == queue_.end())
     return writes_.stage_valve_outcome(controller_, report.command_id, report.outcome);
@@ -266,6 +269,8 @@ void ValveSender::prepare_transmission(ValveRequest& request, Duration lifetime)
     command.valve.min_version = request.expected_version;
   command.has_overtaken_closes |= queue_.size() > kMaxSequentialCommandCount;
   if (request.type != ValveRequest::Type::kOpen) return;
+  if (!transmitted_open_ || transmitted_open_->id != command.id)
+    transmitted_open_ = {command.id, request.expected_version.boot};
   const Instant valid_until = std::min(command.expires_at, context_.clock.get_time() + lifetime);
   request.deadline = std::max(controller_clock_.get_lower_bound(valid_until), Instant{});
 }

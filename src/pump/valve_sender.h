@@ -42,6 +42,16 @@ class ValveSender {
   /// Something other than a stored command may have moved the valve, at `time` at the latest. Each
   /// open whose Command::run_start is no later gets `outcome`, now and when it is queued.
   void record_foreign_movement(Instant time, ValveOutcome outcome);
+  /// While set, no open with a Command::run_start is bound.
+  void set_movements_undecided(bool is_undecided) { has_undecided_movements_ = is_undecided; }
+  /// The last transmitted open, until MovementTracker has accounted for it.
+  struct TransmittedOpen {
+    MessageId id;
+    std::uint64_t boot = 0;
+    /// A report has proved that it has run.
+    bool is_reported = false;
+  };
+  std::optional<TransmittedOpen>& get_transmitted_open() { return transmitted_open_; }
   void withdraw_expired_opens();
   /// When withdraw_expired_opens() is due.
   Instant get_expiry_time() const;
@@ -130,6 +140,8 @@ class ValveSender {
   /// The latest arguments of record_foreign_movement().
   Instant foreign_movement_at_ = Instant::min();
   ValveOutcome foreign_movement_outcome_ = ValveOutcome::kNone;
+  bool has_undecided_movements_ = false;
+  std::optional<TransmittedOpen> transmitted_open_;
   unsigned barrier_sample_count_ = 0;
 };
 

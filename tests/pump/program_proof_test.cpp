@@ -57,6 +57,28 @@ TEST_F(ProgramProofTest, RestartOfTheControllerOrOfThePumpKeepsTheProof) {
   EXPECT_TRUE(try_run_open());
 }
 
+TEST_F(ProgramProofTest, RestartBeforeTheStatusOfTheRunsOwnOpenKeepsTheProof) {
+  path.settings.drop_filter = [this](const Datagram&) { return controller.is_valve_open; };
+  send_run_open();
+  run_for(2s);
+  ASSERT_TRUE(controller.is_valve_open);
+  controller.restart_node();
+  path.settings.drop_filter = {};
+  run_for(20s);
+  EXPECT_TRUE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, EmptyDiskBeforeTheRunIsNotDatedAtARestartWithinIt) {
+  replace_disk(controller);
+  deliver_readings(1);
+  start = environment.now;
+  controller.send_messages(1);
+  run_for(5s);
+  controller.restart_node();
+  run_for(10s);
+  EXPECT_TRUE(try_run_open());
+}
+
 TEST_F(ProgramProofTest, CloseAtATemporaryPumpSurvivesARestart) {
   move_controller(standby);
   deliver_readings(1);
