@@ -295,12 +295,34 @@ class LockoutHistory {
     }
     return false;
   }
+  /// True if no pump had heard `controller` for 5 minutes until `pump_id` did, too late to report
+  /// it to `pump_ids`. To those, that history equals a flat battery.
+  bool is_return_unobservable(const ModelController& controller, NodeId pump_id,
+                              const std::set<NodeId>& pump_ids, Instant order_time) const {
+    const auto first = std::ranges::find_if(controller.contacts, [&](const auto& contact) {
+      return contact.first > order_time - 5min;
+    });
+    for (auto contact = first; contact != controller.contacts.end(); ++contact) {
+      if (contact->first <= order_time && contact->second != pump_id) return false;
+    }
+    for (Instant time = first->first + kSummaryStableTime + kSummaryInterval; time <= order_time;
+         time += 1s) {
+      const auto& reachable_ids =
+          farm_.connections.at(time.time_since_epoch() / 1s).at(to_underlying(pump_id));
+      if (std::ranges::any_of(pump_ids,
+                              [&](NodeId id) { return reachable_ids.test(to_underlying(id)); }))
+        return false;
+    }
+    return true;
+  }
   void check_silent_controller(const ModelController& controller, const std::set<NodeId>& pump_ids,
                                Instant order_time) {
     for (const auto& [time, pump_id] : controller.contacts) {
       if (time <= order_time - kPromisedControllerSilence || time > order_time) continue;
       // No other pump can know what a silent one hears.
-      if (!pump_ids.contains(pump_id) && !was_pump_in_contact(pump_id, pump_ids, order_time))
+      if (!pump_ids.contains(pump_id) &&
+          (!was_pump_in_contact(pump_id, pump_ids, order_time) ||
+           is_return_unobservable(controller, pump_id, pump_ids, order_time)))
         continue;
       ADD_FAILURE() << fmt::format("controller {} reached pump {} at {} ms",
                                    to_underlying(controller.id), to_underlying(pump_id),
