@@ -37,6 +37,8 @@ batteries (up to 2%) do not wait: a heal that returns so few cannot be told from
 
 - A wait for witnesses first simply reset the listening time. A restarted pump waits up to 6 s, so an order 72 s after a start excused nobody in 1 of 7 runs on real processes. A discarded segment now counts as a contact.
 - The bound on a summary's age was taken as exact. It may be early by a challenge timeout (6.7 s in 1 of 6 real runs), and was by 63 s in one of 1,100 seeds. A pump now challenges once more after an order, but only if an exact bound would excuse a further device.
+- Two of 10,400 further seeds gave no final answer after a heal. A pump that had restarted in a partition had backed off its challenges of an absent pump for minutes, and took a summary without a bound as proof that any id could be arbitrarily old. It now challenges a pump that returns, and waits for a bound.
+- One more seed excused a controller that had been isolated for 570 s, and reached a stolen standby 1.6 s after that was cut off. No honest pump can tell that from a flat battery, so the oracle exempts exactly this case. The alternative is to excuse nobody at the theft of a pump.
 
 ## Costs
 

@@ -220,10 +220,11 @@ void ContactRecorder::handle_summary(const Summary& summary) {
   const bool has_state = summary.digest == digest_;
   // Without a bound, it may be the last summary of a dead pump, which another has passed on.
   if (heard_at || has_state) remove_silent_pump(summary.pump_id);
-  if (!has_state) return;
-  if (snapshot_at_ && heard_at && summary.evidence && summary.evidence->age)
+  // Until a summary has a bound, the pump is not compared, and so no silence is proven.
+  if (!has_state || !heard_at) return;
+  if (snapshot_at_ && summary.evidence && summary.evidence->age)
     compare_order_time(summary.pump_id, *summary.evidence, *heard_at);
-  bound_revocation_times(summary, heard_at);
+  bound_revocation_times(summary, *heard_at);
 }
 
 void ContactRecorder::remove_silent_pump(NodeId pump_id) {
@@ -257,13 +258,12 @@ void ContactRecorder::compare_order_time(NodeId pump_id, const OrderEvidence& ev
   ++revision_;
 }
 
-void ContactRecorder::bound_revocation_times(const Summary& summary,
-                                             std::optional<Instant> heard_at) {
+void ContactRecorder::bound_revocation_times(const Summary& summary, Instant heard_at) {
   SharedState& shared = shared_states_[summary.pump_id];
   const bool has_same_history =
-      shared.digest == digest_ || (snapshot_at_ && shared.digest == previous_digest_ &&
-                                   summary.evidence && summary.evidence->age && heard_at &&
-                                   summary.evidence->previous_digest == snapshot_->previous_digest);
+      shared.digest == digest_ ||
+      (snapshot_at_ && shared.digest == previous_digest_ && summary.evidence &&
+       summary.evidence->age && summary.evidence->previous_digest == snapshot_->previous_digest);
   if (!has_same_history && snapshot_at_) {
     // That pump may have stored any id as early as it last had this pump's state.
     const WallTime time = shared.signed_at ? to_snapshot_time(*shared.signed_at) : WallTime{};
@@ -273,7 +273,7 @@ void ContactRecorder::bound_revocation_times(const Summary& summary,
     }
     ++revision_;
   }
-  shared = {digest_, std::max(shared.signed_at, heard_at)};
+  shared = {digest_, std::max(shared.signed_at, std::optional(heard_at))};
 }
 
 }  // namespace fieldmesh

@@ -74,7 +74,7 @@ class ContactRecorder {
   void inherit_revocations(ContactSnapshot previous, Instant previous_at);
   void remove_silent_pump(NodeId pump_id);
   void compare_order_time(NodeId pump_id, const OrderEvidence& evidence, Instant heard_at);
-  void bound_revocation_times(const Summary& summary, std::optional<Instant> heard_at);
+  void bound_revocation_times(const Summary& summary, Instant heard_at);
 
   const PumpContext& context_;
   const SummarySource& source_;

@@ -100,6 +100,10 @@ void FreshnessTracker::handle_summary(const SignedSummary& summary) {
       peer.challenged_at.reset();  // The new boot may have missed the challenge.
   }
   peer.fragment_count = static_cast<int>(SummaryFragment::count_fragments(summary.bytes.size()));
+  // The attempts during its absence say nothing about a pump that has returned.
+  if (peer.contact.unreachable_since && !peer.contact.heard_at &&
+      peer.received_at < context_.clock.get_time() - kLinkTimeout)
+    peer.challenge_count = std::min(peer.challenge_count, 2U);
   update_bound(peer, summary.summary);
   record_challenge(peer, summary);
   boots_.add_boot(summary.summary.pump_id, peer.clock_id, peer.received_at);
