@@ -43,6 +43,7 @@ class LinkQuality {
   /// Another node has lost its route, so the current failures count as kLinkSuspicionTimeout older.
   void record_failure_evidence() { has_failure_evidence_ = failure_count_ > 0; }
   /// A stalled neighbour answers but does not adopt the key, as with a full disk.
+  bool is_stalled() const { return is_stalled_; }
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   /// True if get_cost() includes the penalty of a suspect or stalled link.
   bool is_avoided() const { return is_suspect_ || is_stalled_; }

@@ -304,6 +304,12 @@ bool NeighborMonitor::end_wait(const Neighbor& neighbor, Instant now) {
 }
 
 void NeighborMonitor::transmit_background_frame(Instant now) {
+  // The node's traffic waits for this link, and a yard always has new ones with fewer attempts.
+  if (uplink_index_ && schedule_.is_deferred(*uplink_index_) &&
+      links_.neighbors[*uplink_index_].quality.is_stalled()) {
+    schedule_.remove_deferred(*uplink_index_);
+    return transmit_status(links_.neighbors[*uplink_index_], now);
+  }
   // Probes and statuses alternate.
   if (is_probe_due_ && (!is_sending_probe_ || !schedule_.has_deferred()))
     return transmit_next_probe();

@@ -64,6 +64,8 @@ class NeighborMonitor final : public FrameSource {
   /// A node without a session shows `epoch`. If that is higher than the node's own, the neighbours
   /// probably have its key too, and one of them is asked.
   void report_epoch(Epoch epoch);
+  /// Names the next hop to the node's own pump, if there is one.
+  void set_uplink(std::optional<NeighborIndex> index) { uplink_index_ = index; }
   void handle_status(Neighbor& sender, const StatusOutcome& outcome);
   /// Called after each unicast of any layer, once LinkQuality has its result.
   void record_transmission(Neighbor& neighbor, FrameType type);
@@ -152,6 +154,7 @@ class NeighborMonitor final : public FrameSource {
   Instant probe_at_ = kNever;
   Instant offer_at_ = kNever;
   NeighborSchedule schedule_;
+  std::optional<NeighborIndex> uplink_index_;
   Environment& environment_;
   Links& links_;
   Handshake& handshake_;

@@ -53,6 +53,8 @@ class NeighborSchedule {
   /// Makes the attempt that pop_earliest() has counted wait for TrafficClass::kBackground.
   void defer_attempt(NeighborIndex index) { deferred_.insert(index); }
   bool has_deferred() const { return !deferred_.empty(); }
+  bool is_deferred(NeighborIndex index) const { return deferred_.contains(index); }
+  void remove_deferred(NeighborIndex index) { deferred_.erase(index); }
   /// First attempts on working links go ahead, or the retries on dead ones would starve them.
   NeighborIndex pop_deferred(const NeighborTable& neighbors) {
     const auto count_attempts = [&](NeighborIndex index) {
