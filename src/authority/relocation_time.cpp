@@ -19,13 +19,17 @@ Result<> RelocationTime::check_clock(const std::vector<Site>& sites) const {
       format_time(clock), format_time(earliest));
 }
 
-void RelocationTime::correct_future_times(std::vector<Site>& sites) const {
-  if (!stated) return;
+std::vector<FormerSite> RelocationTime::correct_future_times(std::vector<Site>& sites) const {
+  std::vector<FormerSite> corrected;
+  if (!stated || clock < std::max<CalendarTime>(*stated, kEarliestValidWallTime)) return corrected;
   for (Site& site : sites) {
     for (FormerSite& former : site.former_sites) {
-      if (former.moved_at > std::max(*stated, clock)) former.moved_at = *stated;
+      if (former.moved_at <= clock) continue;
+      corrected.push_back(former);
+      former.moved_at = *stated;
     }
   }
+  return corrected;
 }
 
 }  // namespace fieldmesh

@@ -15,8 +15,9 @@ struct RelocationTime {
   CalendarTime get_time() const { return stated.value_or(clock); }
   /// Fails if no time is stated, and `clock` was never set or is before a relocation in `sites`.
   [[nodiscard]] Result<> check_clock(const std::vector<Site>& sites) const;
-  /// Gives the stated time to the relocations that a wrong clock dated after both times.
-  void correct_future_times(std::vector<Site>& sites) const;
+  /// Gives the stated time to the relocations that a wrong clock dated in the future, unless
+  /// `clock` is before that time, and so wrong itself. Returns them with their earlier times.
+  std::vector<FormerSite> correct_future_times(std::vector<Site>& sites) const;
 };
 
 }  // namespace fieldmesh

@@ -42,7 +42,6 @@ SiteRegistry::SiteRegistry(std::vector<Site> sites, NodeIdSet revoked_ids,
     : sites_(std::move(sites)),
       revoked_ids_(std::move(revoked_ids)),
       relocation_time_(relocation_time) {
-  relocation_time_.correct_future_times(sites_);
   rebuild_indices();
 }
 
@@ -109,6 +108,9 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
     if (is_new) site.standby_ids = standbys[site.id];
   }
 
+  // In a run with a relocation, the stated time is that one's.
+  if (relocated_ids_.empty()) changes.redated_moves = relocation_time_.correct_future_times(sites_);
+
   changes.added_count = sites_.size() - previous_sites.size() + continued_ids.size();
   for (const NodeId id : changes.active_ids) {
     const std::size_t index = site_indices_.at(id);
@@ -148,6 +150,7 @@ std::vector<NodeId> SiteRegistry::continue_revoked_sites(const Roster& roster) {
       site.replaced_ids.push_back(std::exchange(site.id, entry.id));
       site.name = entry.name;
       site.public_key = entry.public_key;
+      site.is_out_of_service = false;
       site.former_pump_ids.clear();
       ids.push_back(entry.id);
       break;
@@ -306,6 +309,7 @@ Result<> SiteRegistry::install_replacement(const Replacement& replacement) {
   site.replaced_ids.push_back(replacement.old_id);
   site.id = replacement.new_id;
   site.is_retired = false;
+  site.is_out_of_service = false;
   site.public_key = public_key;
   record_revoked_count(revoked_ids_, site);
   revoked_ids_.insert(replacement.old_id);

@@ -24,6 +24,8 @@ struct RosterChanges {
   std::vector<NodeId> retired_ids;
   /// New controllers that continue the site of a revoked one.
   std::vector<NodeId> continued_ids;
+  /// The result of RelocationTime::correct_future_times().
+  std::vector<FormerSite> redated_moves;
 };
 
 struct Replacement {

@@ -105,6 +105,11 @@ std::string format_changes(const RosterChanges& changes, const AssignmentMap& ta
     text += fmt::format("Added at the site of a revoked controller, whose history continues: {}\n",
                         format_id_summary(changes.continued_ids));
   }
+  for (const FormerSite& former : changes.redated_moves) {
+    text +=
+        fmt::format("Id {} left site {:?} at --moved-at, instead of {}, which is in the future\n",
+                    former.device, former.name, format_time(former.moved_at));
+  }
   std::vector<NodeId> moved_ids;
   std::vector<NodeId> unmoved_ids;
   for (const NodeId id : changes.reassigned_ids)
@@ -211,6 +216,7 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
     state.spare_records[replacement.old_id] = *record;
   if (!state.ledger.get_revoked_ids().contains(replacement.old_id))
     state.revoked_by_replacement.insert(replacement.old_id);
+  const bool was_out_of_service = registry.find_site(replacement.old_id)->is_out_of_service;
   FIELDMESH_TRY_ASSIGN(const std::vector<NodeId> changed_ids, registry.replace_device(replacement));
   const Role role = registry.find_site(replacement.new_id)->role;
   const OrderIntent intent{{replacement.old_id},
@@ -219,6 +225,8 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
   preview.text += fmt::format("\n{}Id {} replaces id {}. Install its identity file from {}.",
                               format_relocations(registry, options.relocation_time),
                               replacement.new_id, replacement.old_id, options.output_directory);
+  if (was_out_of_service && !is_repeated)
+    preview.text += "\nThe site is in service again. Clear its out_of_service cell in the roster.";
   if (!intent.table && state.ledger.get_revoked_ids().contains(replacement.old_id)) {
     preview.text += "\nIf the earlier revocation was submitted, this order changes nothing.";
   }

@@ -201,6 +201,13 @@ TEST_F(RosterCommandTest, SpareThatIsInstalledInTwoEditsGetsTheNearestPump) {
   EXPECT_EQ(provision_roster("11,controller,Ford,9000,50,\n").back().pump_id, NodeId{2});
 }
 
+TEST_F(RosterCommandTest, SuccessorIsInService) {
+  std::ofstream("roster.csv") << "id,role,out_of_service\n1,pump,yes\n";
+  farm.run_command("provision roster.csv");
+  farm.run_command("replace 1 --with 9 --yes");
+  EXPECT_FALSE(load_site_list("identities/sites.json").value().at(0).is_out_of_service);
+}
+
 TEST_F(RosterCommandTest, RevokedPumpIsNeverTheNearest) {
   provision_roster("");
   farm.run_command("revoke 1 --yes");

@@ -235,6 +235,7 @@ class RandomOperator {
       const std::string list = fmt::to_string(fmt::join(ids, " "));
       if (sign_revocation("revoke --allow-unknown " + list, ids.size()))
         farm.run_command("authority withdraw " + list);
+      farm.provision_rows("");
       return;
     }
     const NodeId old_id = draw_installed_id();

@@ -24,8 +24,18 @@ void DutyLog::visit_orders(OrderKind kind, Visitor visit) const {
 
 void DutyLog::add_stored_orders(OrderKind kind, std::uint16_t serial, DutyState& key) const {
   visit_orders(kind, [&](const StoredOrder& order, std::size_t) {
-    if (order.get_header().duty_serial == serial)
+    if (order.get_header().duty_serial == serial && !order.get_header().is_evidence)
       key.add_order(order.get_header(), order.read_duty_words());
+  });
+  if (kind == OrderKind::kDuty) apply_evidence(key);
+}
+
+void DutyLog::apply_evidence(DutyState& key) const {
+  visit_orders(OrderKind::kDuty, [&](const StoredOrder& order, std::size_t) {
+    if (!order.get_header().is_evidence) return;
+    DutyState next = key;
+    next.add_order(order.get_header(), order.read_duty_words());
+    if (next.is_closed()) key.close_key();
   });
 }
 
@@ -50,7 +60,22 @@ DutyState DutyLog::preview_key(const OrderHeader& header, ByteView words) const 
   // The store has orders of that serial if an earlier copy of the delegation was corrupt.
   if (header.kind == OrderKind::kDelegation)
     add_stored_orders(OrderKind::kDuty, header.duty_serial, key);
+  if (header.kind == OrderKind::kDuty) apply_evidence(key);
   return key;
+}
+
+bool DutyLog::exceeds_limit(const OrderHeader& header, ByteView words) const {
+  DutyState key = read_key(header.duty_serial);
+  key.add_order(header, words);
+  return key.is_closed();
+}
+
+bool DutyLog::has_capacity_for(const StoredOrder& order) const {
+  std::size_t id_count = ids_.size();
+  visit_duty_ids(order.get_header(), order.read_duty_words(), [&](NodeId id) {
+    if (!contains_id(id) && !store_.contains_id(id)) ++id_count;
+  });
+  return id_count <= ids_.capacity();
 }
 
 DutySummary DutyLog::summarize_retired_keys(Crypto& crypto, const OrderHeader& header,

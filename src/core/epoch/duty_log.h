@@ -49,16 +49,16 @@ class DutyLog {
   bool is_missing_delegation(const OrderHeader& header) const;
   /// Returns what the key of an order's serial would become. `words` are its OrderHead::duty_words.
   DutyState preview_key(const OrderHeader& header, ByteView words) const;
+  /// True if the duty order closes its key without the help of stored evidence, or finds it closed.
+  bool exceeds_limit(const OrderHeader& header, ByteView words) const;
   /// Returns what compute_summary() would become.
   DutySummary preview_summary(Crypto& crypto, const OrderHeader& header, ByteView words) const;
   /// Returns why its key may not sign the duty order `head`, whatever its limit.
   std::optional<OrderError> find_refusal(const OrderHead& head) const;
   /// True if `head`, if genuine, is acceptable and changes the state, or is a missing delegation.
   bool proves_new_state(const OrderHead& head) const;
-  bool has_capacity_for(const OrderHeader& header) const {
-    return header.kind != OrderKind::kDuty || header.is_evidence ||
-           ids_.size() + header.duty_word_count <= ids_.capacity();
-  }
+  /// False if get_ids() lacks the room for the ids that `order` would add to it.
+  bool has_capacity_for(const StoredOrder& order) const;
 
   /// Recomputes the state after the store has loaded its orders. It keeps every id.
   void load_orders(Crypto& crypto);
@@ -82,6 +82,9 @@ class DutyLog {
   template <typename Visitor>
   void visit_orders(OrderKind kind, Visitor visit) const;
   void add_stored_orders(OrderKind kind, std::uint16_t serial, DutyState& key) const;
+  /// Closes `key` if a stored evidence exceeds its limit. Until then that evidence has no effect,
+  /// as while an order that it has exceeded the limit with is corrupt.
+  void apply_evidence(DutyState& key) const;
   /// Summarizes all but the newest key, as they would be after an order.
   DutySummary summarize_retired_keys(Crypto& crypto, const OrderHeader& header,
                                      ByteView words) const;
@@ -91,7 +94,7 @@ class DutyLog {
 
   OrderStore& store_;
   DutyState state_;
-  /// Cached, so that an order of the newest key reads no other order.
+  /// Cached, so that an order of the newest key hashes no other key.
   DutySummary retired_summary_;
   std::uint16_t void_serial_ = 0;
   std::uint16_t loaded_serial_ = 0;  // The highest of the duty orders that were loaded.

@@ -138,7 +138,8 @@ tl::expected<OrderHead, OrderError> parse_leading_head(ByteView bytes) {
   head.ids = limit_size(words, head.id_count * kRevokedIdBytes);
   head.duty_words = limit_size(words, head.count_duty_bytes());
   if (has_next_hash(layout, 0)) head.next_hash = reader.read_array<ChunkHash>();
-  head.id = take_prefix<OrderId>(reader.read_array<Signature>());
+  const auto signature = reader.read_array<Signature>();
+  head.id = Reader(ByteView(signature).subspan(head.get_id_offset())).read_array<OrderId>();
   if (!reader.is_valid()) return tl::unexpected(OrderError::kTruncated);
   if (!are_ids_ascending(kNoNode, head.kind == OrderKind::kDuty ? head.duty_words : head.ids))
     return tl::unexpected(OrderError::kMalformed);

@@ -41,7 +41,7 @@
 
 namespace fieldmesh {
 
-/// The first 8 bytes of the order's signature.
+/// 8 bytes of the order's signature; see OrderHeader::get_id_offset().
 using OrderId = Bytes<8>;
 using OrderChunk = ByteBuffer<kMaxOrderChunkBytes>;
 using ChunkHash = Bytes<16>;
@@ -224,6 +224,12 @@ struct OrderHeader {
   std::size_t count_duty_bytes() const {
     return (kind == OrderKind::kDelegation ? Delegation::kWordCount : duty_word_count) *
            kRevokedIdBytes;
+  }
+  /// Returns the offset of the OrderId in the signature. A signer can choose the first half, so the
+  /// id of a duty order is in the second. A thief can still find two orders that agree in 8 bytes
+  /// of it, but not in all that `salt` selects for an OrderFilter.
+  std::size_t get_id_offset(std::uint8_t salt = 0) const {
+    return kind == OrderKind::kDuty ? sizeof(Signature) / 2 + salt % 3 * sizeof(OrderId) : 0;
   }
   std::uint16_t get_token_index() const { return token ? token->index : 0; }
   bool is_packed() const { return packed_word_count != 0; }

@@ -130,7 +130,8 @@ OrderRequest OrderFetcher::build_request(const Source& source) {
       revocations_.get_expected_chunk(), source.cursor,
       OrderFilter(static_cast<std::uint8_t>(environment_.draw_index(256)), order_count)};
   for (std::size_t order_index = 0; order_index < order_count; ++order_index) {
-    request.known_orders.insert_id(revocations_.get_order_id(order_index));
+    request.known_orders.insert_id(
+        revocations_.get_order_id(order_index, request.known_orders.get_salt()));
   }
   return request;
 }

@@ -26,8 +26,11 @@ ChunkRelation OrderReceiver::classify_chunk(const ExpectedChunk& position) const
 
 std::optional<OrderHead> OrderReceiver::admit_head(const OrderChunkMessage& message,
                                                    const Neighbor* source) {
-  if (classify_chunk(message.position) != ChunkRelation::kUnknownHead) return std::nullopt;
+  const bool is_unknown = classify_chunk(message.position) == ChunkRelation::kUnknownHead;
+  if (!is_unknown && (source == nullptr || message.position.chunk_index != 0)) return std::nullopt;
   const auto head = parse_order_head(message.chunk);
+  // The thief of a duty key can give two orders one id, so an answer is judged by its contents.
+  if (!is_unknown && (!head || head->kind != OrderKind::kDuty)) return std::nullopt;
   if (!head || head->id != message.position.order_id) {
     environment_.count_drop(DropReason::kMalformed);
     return std::nullopt;

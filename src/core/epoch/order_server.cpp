@@ -78,7 +78,22 @@ bool OrderServer::add_missing_chunks(Neighbor& requester, const OrderRequest& re
   const ExpectedChunk partial = request.position.value_or(ExpectedChunk{});
   if (const auto index = revocations.find_readable_order(partial.order_id))
     add_order(*index, partial);
+  const auto add_if_missing = [&](std::size_t order_index) {
+    const OrderId id = revocations.get_order_id(order_index);
+    const OrderFilter& filter = request.known_orders;
+    if (id != partial.order_id &&
+        !filter.may_contain_id(revocations.get_order_id(order_index, filter.get_salt())))
+      add_order(order_index, {id, 0});
+  };
   const std::size_t order_count = receiver_.get_shared_order_count();
+  // The requester skips a duty order that precedes its delegation. With a cursor it has skipped an
+  // order already, which may be a delegation that would then fill every answer.
+  const auto is_sent_first = [&](std::size_t order_index) {
+    return request.cursor == OrderId{} && revocations.is_delegation(order_index);
+  };
+  for (std::size_t index = 0; index < order_count; ++index) {
+    if (is_sent_first(index)) add_if_missing(index);
+  }
   // The last backlog has arrived newest first. Passing it on in that sequence keeps all the nodes
   // behind a heal at the same partial order, so that each can continue with any neighbour.
   const std::size_t backlog_index = std::min(receiver_.find_backlog_index(), order_count);
@@ -89,9 +104,7 @@ bool OrderServer::add_missing_chunks(Neighbor& requester, const OrderRequest& re
   for (std::size_t offset = 0; offset < order_count && frames.size() < max_chunk_count; ++offset) {
     const std::size_t rank = (first_rank + offset) % order_count;
     const std::size_t index = rank < backlog_size ? backlog_index + rank : order_count - 1 - rank;
-    const OrderId id = revocations.get_order_id(index);
-    if (id != partial.order_id && !request.known_orders.may_contain_id(id))
-      add_order(index, {id, 0});
+    if (!is_sent_first(index)) add_if_missing(index);
   }
   return is_intact;
 }

@@ -212,7 +212,7 @@ DutySummary RevocationLog::preview_duty_summary(const OrderHeader& header,
 }
 
 bool RevocationLog::would_close_duty_key(const OrderHead& head) const {
-  return head.kind == OrderKind::kDuty && duty_log_.preview_key(head, head.duty_words).is_closed();
+  return head.kind == OrderKind::kDuty && duty_log_.exceeds_limit(head, head.duty_words);
 }
 
 Epoch RevocationLog::preview_epoch(const OrderHead& head) const {
@@ -330,9 +330,9 @@ std::optional<std::size_t> RevocationLog::find_readable_order(const OrderId& id)
   return find_order(id);
 }
 
-OrderId RevocationLog::get_order_id(std::size_t order_index) const {
+OrderId RevocationLog::get_order_id(std::size_t order_index, std::uint8_t salt) const {
   if (order_index == get_order_count()) return partial_order_->id;
-  return store_.get_order(order_index).read_order_id();
+  return store_.get_order(order_index).read_order_id(salt);
 }
 
 std::optional<std::size_t> RevocationLog::find_order(const OrderId& id) const {
@@ -483,7 +483,7 @@ bool RevocationLog::is_worth_storing(const OrderId& id, const StoredOrder& order
   return (is_evidence || final_key_index_.would_gain_key(order.get_header()) ||
           duty_log_.is_missing_delegation(order.get_header()) ||
           (duty_log_.has_unstored_id(order.get_header(), order.read_duty_words()) &&
-           duty_log_.has_capacity_for(order.get_header())) ||
+           duty_log_.has_capacity_for(order)) ||
           store_.count_covered_orders(order) > 1) &&
          store_.has_capacity_for(order);
 }
@@ -508,8 +508,8 @@ tl::expected<RevocationState, OrderError> RevocationLog::evaluate_order(const St
   const RevocationState next = count_state(order);
   const bool is_reachable =
       next.revoked_count <= kMaxRevokedCount && to_underlying(next.epoch) <= kMaxEpoch;
-  if ((next.epoch != state_.epoch && (!is_reachable || !store_.has_capacity_for(order) ||
-                                      !duty_log_.has_capacity_for(order.get_header()))) ||
+  if ((next.epoch != state_.epoch &&
+       (!is_reachable || !store_.has_capacity_for(order) || !duty_log_.has_capacity_for(order))) ||
       (is_searching() && state_search_->would_hide_state(make_query(next.rotation_count), order,
                                                          hasher_.compute_digest(next, &order)))) {
     speculative_write_count_ = 0;  // The order that compacts the log may add nothing.

@@ -154,7 +154,12 @@ class RevocationLog {
   /// The readable orders are the stored ones, followed by the one that is partly written, if any.
   std::size_t get_readable_order_count() const;
   std::optional<std::size_t> find_readable_order(const OrderId& id) const;
-  OrderId get_order_id(std::size_t order_index) const;
+  /// `salt` is as in StoredOrder::read_order_id().
+  OrderId get_order_id(std::size_t order_index, std::uint8_t salt = 0) const;
+  bool is_delegation(std::size_t order_index) const {
+    return order_index < get_order_count() &&
+           store_.get_order_kind(order_index) == OrderKind::kDelegation;
+  }
   /// Returns nullopt if the chunk does not exist, has not arrived or is corrupt.
   std::optional<OrderChunk> read_chunk(std::size_t order_index, std::size_t chunk_index) const;
 

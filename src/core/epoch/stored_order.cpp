@@ -45,9 +45,10 @@ StoredOrder::StoredOrder(const RecordLog& log, LogPosition head_position, ByteVi
 StoredOrder::StoredOrder(const OrderHead& head, ByteView order)
     : unwritten_suffix_(order), header_(static_cast<const OrderHeader&>(head)) {}
 
-OrderId StoredOrder::read_order_id() const {
+OrderId StoredOrder::read_order_id(std::uint8_t salt) const {
   OrderId id;
-  log_->read_payload(head_position_, get_payload_bytes(0) - sizeof(Signature), id);
+  log_->read_payload(head_position_,
+                     get_payload_bytes(0) - sizeof(Signature) + header_.get_id_offset(salt), id);
   return id;
 }
 

@@ -36,7 +36,8 @@ class StoredOrder {
   const OrderHeader& get_header() const { return header_; }
   std::uint32_t get_rotation_count() const { return header_.rotation_count; }
   std::size_t get_id_count() const { return header_.id_count; }
-  OrderId read_order_id() const;
+  /// A `salt` other than 0 gives the order's key in an OrderFilter with that salt.
+  OrderId read_order_id(std::uint8_t salt = 0) const;
   /// The revoked ids are the first get_id_count() words. Use an IdReader for several of them.
   EncodedId read_id(std::size_t word_index) const;
   /// Reads the revoked ids from `first_index` to the end of its chunk.

@@ -1,11 +1,40 @@
 // A mesh under an honest duty key, and under a stolen one.
 #include <gtest/gtest.h>
+#include <sodium.h>
 
 #include "core/epoch/duty_fixture.h"
+#include "core/wire/codec.h"
 #include "support/mesh/node_device.h"
 
 namespace fieldmesh::test {
 namespace {
+
+/// An Ed25519 signer whose nonce is 1, so that the first half of each signature is the same.
+struct FixedNonceSigner final : RootSigner {
+  FixedNonceSigner() {
+    std::ignore = crypto_scalarmult_ed25519_base_noclamp(public_key.data(), scalar.data());
+  }
+
+  Signature sign_message(ByteView message) const override {
+    const Bytes<32> nonce{1};
+    Signature signature{};
+    std::ignore = crypto_scalarmult_ed25519_base_noclamp(signature.data(), nonce.data());
+    ByteVector input(signature.begin(), signature.begin() + 32);
+    input.insert(input.end(), public_key.begin(), public_key.end());
+    input.insert(input.end(), message.begin(), message.end());
+    Bytes<64> hash;
+    crypto_hash_sha512(hash.data(), input.data(), input.size());
+    Bytes<32> challenge;
+    Bytes<32> product;
+    crypto_core_ed25519_scalar_reduce(challenge.data(), hash.data());
+    crypto_core_ed25519_scalar_mul(product.data(), challenge.data(), scalar.data());
+    crypto_core_ed25519_scalar_add(&signature[32], product.data(), nonce.data());
+    return signature;
+  }
+
+  Bytes<32> scalar{7};
+  RootPublicKey public_key{};
+};
 
 /// The line 1 - 2 - 3 - 4, and device 5 in range of 2 and 3.
 class DutyKeyTest : public testing::Test {
@@ -55,6 +84,35 @@ TEST_F(DutyKeyTest, OrdersAreRelayedBeforeTheirSignatureCheckAlsoAfterARestart) 
     mesh.run_for(10s);
   }
   expect_lockout(3);
+}
+
+TEST_F(DutyKeyTest, OrdersThatWereSignedWithOneNonceMerge) {
+  const FixedNonceSigner signer;
+  submit_order(pump, mesh.authority.sign_delegation({2, NodeId{100}, signer.public_key})->bytes);
+  set_connected(false);
+  for (const auto& [device, id] : {std::pair(&west, stolen.id), std::pair(&east, NodeId{99})}) {
+    const EncodedId words = encode_node_id(id);
+    const OrderContents contents{.kind = OrderKind::kDuty, .duty_serial = 2, .duty_words = words};
+    ByteVector order(contents.get_layout().get_total_size());
+    encode_order(mesh.crypto, signer, contents, order);
+    submit_order(*device, order);
+  }
+  set_connected(true);
+  mesh.run_for(60s);
+  expect_lockout(4);
+}
+
+TEST_F(DutyKeyTest, AnswerHasTheDelegationBeforeItsOrders) {
+  set_connected(false);
+  DelegatedKey next_key(mesh.authority, kMaxDutyIdCount, {}, 2);
+  submit_order(pump, next_key.get_delegation());
+  for (std::uint32_t id = 100; id < 120; ++id) submit_order(pump, next_key.sign_ids({id}));
+  mesh.disconnect_devices(west.id, stolen.id);
+  mesh.sent_frames.clear();
+  mesh.connect_devices(west.id, east.id);
+  mesh.run_for(60s);
+  ASSERT_EQ(east.get_status().state.digest, pump.get_status().state.digest);
+  EXPECT_LE(mesh.find_sent_frames(FrameType::kOrderChunk, west.id).size(), 28U);
 }
 
 TEST_F(DutyKeyTest, NodeThatMissedTheDelegationCatchesUp) {

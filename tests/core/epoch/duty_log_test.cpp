@@ -87,6 +87,47 @@ TEST_F(DutyLogTest, HandOverPastTheLimitIsRefusedAndChangesNothing) {
   EXPECT_THAT(node.list_revoked_ids(), ElementsAre(10, 11, 12));
 }
 
+TEST_F(DutyLogTest, CorruptOrderOfAClosedKeyReturnsAsARevocation) {
+  const ByteVector order = key.sign_ids({10, 11});
+  ASSERT_TRUE(node.receive_order(order));
+  ASSERT_TRUE(node.receive_order(key.sign_ids({12, 13})));
+  const StateDigest digest = node.log->get_state().digest;
+  corrupt_order(node.flash, order);
+  node.restart_log();
+  EXPECT_THAT(node.list_revoked_ids(), IsEmpty());
+
+  EXPECT_EQ(node.receive_order(order), OrderOutcome::kApplied);
+  for (int boot_count = 0; boot_count < 2; ++boot_count, node.restart_log()) {
+    EXPECT_THAT(node.list_revoked_ids(), ElementsAre(10, 11));
+    EXPECT_EQ(node.log->get_state().digest, digest);
+  }
+  DutyNode other(authority);
+  while (other.fetch_orders(node)) {
+  }
+  EXPECT_EQ(other.log->get_state().digest, digest);
+}
+
+TEST_F(DutyLogTest, OrderPastTheHeldIdsFitsOnceTheRootHasRevokedItsIds) {
+  const DutyKey duty_key(make_duty_secret(2), authority.get_root_key());
+  const auto replace_key = [&] {
+    const std::uint16_t serial = authority.get_ledger().get_duty().get_serial();
+    const Delegation delegation = duty_key.make_delegation(kMaxDutyIdCount, NodeId{5000});
+    EXPECT_TRUE(node.receive_order(authority.sign_delegation(delegation, {}, serial)->bytes));
+    return static_cast<std::uint16_t>(serial + 1);
+  };
+  for (std::uint32_t id = 100; id < 100 + kMaxHeldDutyIdCount;) {
+    NodeIdSet ids;
+    while (ids.size() < kMaxDutyIdCount) ids.insert(NodeId{id++});
+    ASSERT_TRUE(node.receive_order(duty_key.sign_revocation(replace_key(), ids, 1).bytes));
+  }
+  const ByteVector order = duty_key.sign_revocation(replace_key(), {NodeId{50}}, 1).bytes;
+  ASSERT_EQ(node.receive_order(order), tl::unexpected(OrderError::kLimitExceeded));
+
+  ASSERT_TRUE(node.receive_order(authority.sign_revocation(std::array{NodeId{50}})->bytes));
+  EXPECT_EQ(node.receive_order(order), OrderOutcome::kApplied);
+  EXPECT_FALSE(node.log->has_lost_orders());
+}
+
 TEST_F(DutyLogTest, PumpsAndLaterIdsAreRefused) {
   NodeIdSet pump_ids;
   for (std::uint32_t id = 1; pump_ids.size() < kMaxPumpCount; id += 7) pump_ids.insert(NodeId{id});
