@@ -20,8 +20,7 @@ class ClockBound {
   /// a sample.
   Instant get_lower_bound(Instant pump_time) const {
     const Duration elapsed = pump_time - sample_->received_at;
-    return sample_->controller_time + elapsed -
-           std::chrono::abs(elapsed) * kMaxClockDriftPpm / 1'000'000;
+    return sample_->controller_time + elapsed - compute_max_drift(elapsed);
   }
 
  private:

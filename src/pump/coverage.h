@@ -1,6 +1,7 @@
 // Gives every interval of a controller's history one state. See docs/transport.md#coverage.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -35,11 +36,22 @@ struct CoverageInterval {
   PumpTime detected_at{};
 
   std::size_t get_count() const { return end - first.sequence; }
+  bool is_held() const {
+    return state == CoverageState::kComplete || state == CoverageState::kStandby;
+  }
   bool operator==(const CoverageInterval&) const = default;
 };
 
+/// Returns the sum of the steps that the wall clock has made since it dated the last message of
+/// `range`, as far as the host knows.
+using ClockStepQuery = std::function<Duration(const ReadingRange& range)>;
+
 /// `ranges` are all those of one controller, in any order. The result is oldest first, as far as
 /// send times and sequence numbers show. Its first and its last interval are kUnverified.
-std::vector<CoverageInterval> compute_coverage(std::span<const ReadingRange> ranges);
+///
+/// No node can tell which side of a clock step was right. So the times of a kComplete or kStandby
+/// interval are narrowed to what holds on both sides, and are zero if nothing does.
+std::vector<CoverageInterval> compute_coverage(std::span<const ReadingRange> ranges,
+                                               const ClockStepQuery& sum_steps_since = {});
 
 }  // namespace fieldmesh

@@ -6,7 +6,7 @@ namespace fieldmesh {
 
 void OriginEstimator::add_sample(Instant controller_time, Instant now) {
   const Instant origin = now - controller_time.time_since_epoch();
-  const Duration max_drift = (now - sampled_at_) * kMaxClockDriftPpm / 1'000'000;
+  const Duration max_drift = compute_max_drift(now - sampled_at_);
   if (sample_count_ == 0 || origin < origin_ + max_drift) {
     origin_ = origin;
     sampled_at_ = now;
@@ -18,14 +18,8 @@ void OriginEstimator::add_sample(Instant controller_time, Instant now) {
 
 bool OriginEstimator::has_converged() const { return sample_count_ == kConvergedClockSampleCount; }
 
-PumpTime OriginEstimator::estimate_origin(PumpTime stored_origin, Instant now,
-                                          WallTime wall_time) const {
-  if (sample_count_ == 0) return stored_origin;
-  const Duration origin = wall_time.time_since_epoch() - (now - origin_);
-  const Duration delay = origin - to_unix_time(stored_origin);
-  const bool may_be_transit = delay > Duration{} && delay < kMaxTransitTime;
-  return stored_origin != PumpTime{} && may_be_transit && !has_converged() ? stored_origin
-                                                                           : to_pump_time(origin);
+std::optional<Instant> OriginEstimator::get_origin() const {
+  return sample_count_ == 0 ? std::nullopt : std::optional(origin_);
 }
 
 }  // namespace fieldmesh

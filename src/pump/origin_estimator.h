@@ -1,7 +1,8 @@
 #pragma once
 
+#include <optional>
+
 #include "core/transport/stream_clock.h"
-#include "pump/wall_clock.h"
 
 namespace fieldmesh {
 
@@ -13,8 +14,8 @@ class OriginEstimator {
   void add_sample(Instant controller_time, Instant now);
   /// True once it is unlikely that every sample has waited in a queue.
   bool has_converged() const;
-  /// `stored_origin` is an earlier estimate, or unknown.
-  PumpTime estimate_origin(PumpTime stored_origin, Instant now, WallTime wall_time) const;
+  /// Returns an upper bound of the origin, or nullopt without a sample.
+  std::optional<Instant> get_origin() const;
 
  private:
   Instant origin_{};

@@ -1,11 +1,17 @@
 #include "pump/pump_context.h"
 
+#include <utility>
+
+#include "pump/silence_limits.h"
+
 namespace fieldmesh {
 namespace {
 
 /// The other 38 bits of a stream id count ticks, which lasts until the year 2109.
 constexpr unsigned kStreamRandomBitCount = 26;
 constexpr auto kStreamTick = 16ms;
+/// The frames that have waited during a pause are read within this time.
+constexpr Duration kMaxDrainTime = 2s;
 
 }  // namespace
 
@@ -26,6 +32,20 @@ void PumpContext::start_stream() {
 
 PumpTime PumpContext::get_pump_time() const {
   return static_cast<PumpTime>(wall_clock.get_wall_time().time_since_epoch() / kPumpTimeTick);
+}
+
+void PumpContext::record_activity() {
+  const Instant now = clock.get_time();
+  const Instant previous = std::exchange(active_at_, now);
+  if (now - previous <= kMaxListeningGap) return;
+  if (previous >= drained_at_) paused_at_ = previous;
+  drained_at_ = now + kMaxDrainTime;
+}
+
+WallTime PumpContext::get_contact_time() const {
+  const Instant now = clock.get_time();
+  const Duration age = now < drained_at_ ? now - paused_at_ : Duration{};
+  return wall_clock.get_wall_time() - std::chrono::ceil<WallTime::duration>(age);
 }
 
 std::uint32_t PumpContext::get_timestamp() const {

@@ -19,6 +19,11 @@ struct PumpContext : TransportContext {
   /// Returns the generation of the controller records that this boot creates or finds restored.
   DiskGeneration get_boot_generation() const { return static_cast<DiskGeneration>(boot_stream); }
   PumpTime get_pump_time() const;
+  /// Call it before each segment and each run of the timers, so that a gap shows a pause.
+  void record_activity();
+  /// Returns when the present segment may have reached the radio. Just after a pause of the
+  /// process, that is the beginning of the pause.
+  WallTime get_contact_time() const;
   /// Returns DownHeader::timestamp for the present.
   std::uint32_t get_timestamp() const;
   /// Returns ValveRequest::serial for the present.
@@ -39,9 +44,15 @@ struct PumpContext : TransportContext {
   StreamId stream{};
   /// The first stream of this boot. Earlier ones may come from a restored backup.
   StreamId boot_stream{};
+  /// PumpStore::find_steady_clock_begin() at this boot.
+  WallTime steady_clock_begin = WallTime::max();
 
  private:
   std::uint64_t timestamp_origin_;
+  Instant active_at_ = clock.get_time();
+  /// The last pause.
+  Instant paused_at_{};
+  Instant drained_at_{};
 };
 
 }  // namespace fieldmesh

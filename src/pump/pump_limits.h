@@ -36,6 +36,9 @@ inline constexpr Duration kMaxStandbySilence = 3min;
 inline constexpr std::size_t kRecentStateCount = 16;
 /// Two clocks of 40 ppm each, with a margin.
 inline constexpr int kMaxClockDriftPpm = 200;
+constexpr Duration compute_max_drift(Duration elapsed) {
+  return std::chrono::abs(elapsed) / (1'000'000 / kMaxClockDriftPpm);
+}
 /// An older clock sample would shorten an expiry by more than 0.72 s.
 inline constexpr Duration kMaxClockSampleAge = 1h;
 
@@ -47,5 +50,9 @@ inline constexpr Duration kMinClockSampleInterval = 20s;
 inline constexpr Duration kMaxTransitTime = 10min;
 /// A pump corrects a controller's copy of the origin if it differs by more.
 inline constexpr Duration kMaxOriginError = 1s;
+/// The row of an open range is rewritten when drift has moved its origin by more.
+inline constexpr Duration kMaxOriginLag = 500ms;
+/// A larger change of the origin between two messages ends a range.
+inline constexpr Duration kMaxOriginJitter = kMaxOriginError + kMaxOriginLag;
 
 }  // namespace fieldmesh

@@ -215,7 +215,7 @@ void PumpSession::record_state(const RevocationState& state) {
 void PumpSession::record_contact(const UpHeader& header, const RevocationState& state) {
   contact_at_ = context_.clock.get_time();
   record_->highest_counter = header.counter;
-  record_->last_seen_at = context_.wall_clock.get_wall_time();
+  record_->last_seen_at = context_.get_contact_time();
   if (!header.is_message()) record_->battery_percent = header.battery_percent;
   // A confirmation may overtake a segment of the previous state.
   if (state.epoch >= confirmed_epoch_) record_state(state);

@@ -122,6 +122,9 @@ class PumpStore {
   virtual std::optional<InboxMessage> read_inbox(InboxCursor cursor) const = 0;
   /// The highest cursor ever committed, even if that message has since been deleted.
   virtual InboxCursor get_last_inbox_cursor() const = 0;
+  /// Returns a time from which on every stored time is proven to be of the present wall clock,
+  /// with no step since.
+  virtual WallTime find_steady_clock_begin() const { return WallTime::max(); }
   /// True if the latest commit_batch() has failed because it needs damaged data. A part of its
   /// batch may then succeed.
   virtual bool has_failed_on_damage() const { return false; }

@@ -12,6 +12,7 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
       store_(store),
       writes_(context_, store, wall_clock),
       replies_(context_) {
+  context_.steady_clock_begin = store.find_steady_clock_begin();
   for (const ControllerRow& row : store.load_controllers()) {
     const ControllerRecord record = parse_controller_row(row);
     get_or_create_session(row.id).restore_record(record);
@@ -30,6 +31,7 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
 }
 
 void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
+  context_.record_activity();
   if (context_.is_either_revoked(origin)) return;
   if (const auto header = parse_up_header(segment)) {
     if (!quarantine_.is_active() || screen_segment(origin, *header, segment))
@@ -115,6 +117,7 @@ void PumpTransport::fail_outdated_messages() {
 }
 
 void PumpTransport::run_timers() {
+  context_.record_activity();
   if (valve_doubt_check_at_ <= context_.clock.get_time()) clear_revoked_valve_doubts();
   if (commands_.get_commit_deadline() <= context_.clock.get_time()) commit_commands();
   if (writes_.get_deadline() <= context_.clock.get_time()) std::ignore = writes_.commit_writes();

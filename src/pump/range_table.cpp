@@ -10,12 +10,16 @@ MessageId make_range_key(MessageId id) { return {get_series(id.stream), id.seque
 bool is_continuation(const ReadingRange& left, const ReadingRange& right) {
   return is_same_series(left.first.stream, right.first.stream) &&
          left.end == right.first.sequence && left.state == right.state &&
-         (left.is_stored() || left.holder == right.holder);
+         (left.is_stored() || left.holder == right.holder) &&
+         measure_clock_step(left, right) == Duration{} &&
+         // A step could hide behind an unknown origin.
+         (left.last_origin == PumpTime{}) == (right.first_origin == PumpTime{});
 }
 
 ReadingRange join_ranges(ReadingRange left, const ReadingRange& right) {
   left.end = right.end;
   left.last_sent_at = right.last_sent_at;
+  left.last_origin = right.last_origin;
   // A further loss raises the alarm again.
   if (!left.is_held()) left.detected_at = std::max(left.detected_at, right.detected_at);
   return left;
@@ -26,11 +30,11 @@ ReadingRange join_ranges(ReadingRange left, const ReadingRange& right) {
 ReadingRange clip_range(ReadingRange range, SequenceNumber begin, SequenceNumber end) {
   if (begin > range.first.sequence) {
     range.first.sequence = begin;
-    range.first_sent_at = {};
+    range.first_sent_at = range.first_origin = {};
   }
   if (end < range.end) {
     range.end = end;
-    range.last_sent_at = {};
+    range.last_sent_at = range.last_origin = {};
   }
   range.end = std::max(range.end, range.first.sequence);
   return range;
@@ -40,7 +44,13 @@ RangeTable::RangeTable(GroupCommit& writes, NodeId source, ReadingRange& open_ra
     : writes_(writes), open_range_(open_range) {
   std::vector<ReadingRange> ranges = writes.load_ranges(source);
   apply_open_range(open_range, ranges);
-  if (std::ranges::count(ranges, open_range) == 0) open_range = {};
+  // Only the row has the origins.
+  const auto open_row = std::ranges::find_if(ranges, [&open_range](ReadingRange range) {
+    range.first_origin = open_range.first_origin;
+    range.last_origin = open_range.last_origin;
+    return range == open_range;
+  });
+  open_range = open_row == ranges.end() ? ReadingRange{} : *open_row;
   for (const ReadingRange& range : ranges) {
     ranges_.emplace(make_range_key(range.first), range);
     ++counts_[range.state];
@@ -97,8 +107,12 @@ void RangeTable::append_message(const ReadingRange& message) {
   const auto next = seek_range(message.first);
   const bool is_last_of_series =
       next == ranges_.end() || next->first.stream != get_series(message.first.stream);
-  if (is_last_of_series && open_range_.get_count() > 0 && is_continuation(open_range_, message)) {
-    open_range_ = ranges_.at(make_range_key(open_range_.first)) = join_ranges(open_range_, message);
+  const Duration lag = to_unix_time(message.last_origin) - to_unix_time(open_range_.last_origin);
+  if (is_last_of_series && open_range_.get_count() > 0 && is_continuation(open_range_, message) &&
+      std::chrono::abs(lag) <= kMaxOriginLag) {
+    open_range_.end = message.end;
+    open_range_.last_sent_at = message.last_sent_at;
+    ranges_.at(make_range_key(open_range_.first)) = open_range_;
     return;
   }
   assign_range(message);

@@ -8,7 +8,8 @@
 namespace fieldmesh {
 
 /// One controller's ranges, as they will be after the next commit. It stages each change, and
-/// merges adjacent ranges of one series, state and holder.
+/// merges adjacent ranges of one series, state and holder, unless the wall clock has stepped
+/// between them.
 class RangeTable {
  public:
   /// Throws StoreError if the store cannot read the ranges. `open_range` is

@@ -3,7 +3,9 @@
 
 #include <vector>
 
+#include "core/transport/stream_clock.h"
 #include "core/transport/stream_series.h"
+#include "pump/pump_limits.h"
 
 namespace fieldmesh {
 
@@ -43,6 +45,10 @@ struct ReadingRange {
   PumpTime last_sent_at{};
   /// When the range got its state; zero if a migration has created it.
   PumpTime detected_at{};
+  /// The clock origins that have dated the first and the last message of a held range; each is zero
+  /// if unknown. `last_origin` may lag by kMaxOriginLag.
+  PumpTime first_origin{};
+  PumpTime last_origin{};
 
   std::size_t get_count() const { return end - first.sequence; }
   bool is_stored() const { return state == RangeState::kStored || state == RangeState::kUnordered; }
@@ -51,6 +57,17 @@ struct ReadingRange {
   bool is_awaited() const { return state == RangeState::kPending || state == RangeState::kQueued; }
   bool operator==(const ReadingRange&) const = default;
 };
+
+/// Returns how far the pump's wall clock has stepped between dating the last message of `left` and
+/// the first of `right`, which are in one series. Returns zero if drift and rounding can explain
+/// it.
+inline Duration measure_clock_step(const ReadingRange& left, const ReadingRange& right) {
+  if (left.last_origin == PumpTime{} || right.first_origin == PumpTime{}) return {};
+  const Duration step = to_unix_time(right.first_origin) - to_unix_time(left.last_origin);
+  const Duration elapsed =
+      to_unix_time(right.first_sent_at) - to_unix_time(left.last_sent_at) - step;
+  return std::chrono::abs(step) > kMaxOriginJitter + compute_max_drift(elapsed) ? step : Duration{};
+}
 
 /// Replaces the element of `ranges` that `open_range` has grown from. See
 /// ControllerRecord::open_range.

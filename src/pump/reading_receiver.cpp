@@ -161,7 +161,7 @@ void ReadingReceiver::store_message(const BufferedMessage& message) {
   // A valve report names its command, so its order does not matter.
   if (message.header.type == SegmentType::kUpValve) kind = MessageKind::kValve;
   const PumpTime now = context_.get_pump_time();
-  const PumpTime sent_at = times_.take_send_time(message.header);
+  const auto [sent_at, sent_error, origin] = times_.take_send_time(message.header);
   if (kind != MessageKind::kValve && sent_at != PumpTime{}) {
     context_.demand.record_reading(controller_,
                                    std::chrono::floor<std::chrono::seconds>(to_unix_time(sent_at)),
@@ -171,8 +171,8 @@ void ReadingReceiver::store_message(const BufferedMessage& message) {
                       .id = id,
                       .kind = kind,
                       .payload = message.payload,
-                      .sent_at = sent_at};
-  if (sent_at != PumpTime{}) stored.sent_error = state_.sent_error;
+                      .sent_at = sent_at,
+                      .sent_error = sent_error};
   const auto parts = load_table().list_parts(id.stream, id.sequence, id.sequence + 1);
   const bool is_repeated_report =
       kind == MessageKind::kValve && std::ranges::any_of(parts, &ReadingRange::is_held);
@@ -181,7 +181,7 @@ void ReadingReceiver::store_message(const BufferedMessage& message) {
   if (!is_repeated_report) writes_.stage_message(stored);
   request.position.sequence = id.sequence + 1;
   load_table().append_message({controller_, id, request.position.sequence, state,
-                               context_.identity.get_id(), sent_at, sent_at, now});
+                               context_.identity.get_id(), sent_at, sent_at, now, origin, origin});
   if (state == RangeState::kStored) {
     state_.last_ordered = id;
     state_.order_boot_id = record_.report.boot_id;

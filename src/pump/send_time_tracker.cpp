@@ -7,18 +7,41 @@ namespace {
 
 /// Half a second each for the send time, and for an origin that is estimated from send times.
 constexpr Duration kRoundingError = 1s;
+/// A smaller change of the wall offset comes from reading two clocks in turn.
+constexpr Duration kMinClockStep = 50ms;
 
 }  // namespace
 
+SendTimeTracker::SendTimeTracker(const PumpContext& context, ReadingState& state)
+    : context_(context), state_(state) {
+  // The bound was that of samples which have not become the origin.
+  if (state_.position_time.origin == PumpTime{}) state_.sent_error = {};
+  const std::optional<WallTime> origin = to_wall_time(state_.position_time.origin);
+  // An origin without a bound is the controller's copy, which may be of any clock.
+  is_origin_current_ = origin && state_.sent_error != Error{} &&
+                       *origin + state_.position_time.uptime >= context_.steady_clock_begin;
+}
+
 void SendTimeTracker::start_session() {
+  session_start_.emplace(context_.clock.get_time(), read_wall_offset());
+  earliest_origin_.reset();
   if (state_.position_time.origin != PumpTime{}) return;
   origin_ = {};
   state_.sent_error = {};
 }
 
 void SendTimeTracker::start_range(const InventoryEntry& entry) {
-  if (std::exchange(state_.clock_series, get_series(entry.stream)) != get_series(entry.stream)) {
+  follow_wall_clock();
+  // Corruption has taken the anchors of these messages, so the series' origin cannot date them.
+  const bool has_lost_uptime = !entry.is_running_boot && entry.time.origin == PumpTime{} &&
+                               entry.time.uptime == Uptime{} &&
+                               state_.position_time.uptime > Uptime{};
+  if (std::exchange(state_.clock_series, get_series(entry.stream)) != get_series(entry.stream) ||
+      has_lost_uptime) {
     origin_ = {};
+    earliest_origin_.reset();
+    is_origin_current_ = false;
+    suspended_error_ = {};
     state_.position_time = {};
     state_.sent_error = {};
   }
@@ -27,23 +50,26 @@ void SendTimeTracker::start_range(const InventoryEntry& entry) {
 }
 
 void SendTimeTracker::handle_page_clock(const ClockSample& clock) {
+  const bool has_origin = state_.position_time.origin != PumpTime{};
   add_sample(clock);
-  if (state_.position_time.origin != PumpTime{}) state_.position_time.origin = estimate_origin();
+  if (!has_origin) state_.position_time.origin = {};
 }
 
 bool SendTimeTracker::handle_report_clock(const ClockSample& clock) {
   add_sample(clock);
-  state_.position_time.origin = estimate_origin();
   return std::chrono::abs(to_unix_time(state_.position_time.origin) - to_unix_time(clock.origin)) >
          kMaxOriginError;
 }
 
-PumpTime SendTimeTracker::take_send_time(const UpHeader& header) {
+SendTimeTracker::Estimate SendTimeTracker::take_send_time(const UpHeader& header) {
   TimeAnchor& time = state_.position_time;
   time.uptime = expand_send_time(header.send_time_bits, time.uptime);
   if (header.is_fresh) origin_.add_sample(Instant{time.uptime}, context_.clock.get_time());
-  time.origin = estimate_origin();
-  return convert_send_time(time);
+  follow_wall_clock();
+  update_origin();
+  const PumpTime sent_at = convert_send_time(time);
+  if (sent_at == PumpTime{}) return {};
+  return {sent_at, compute_error(), time.origin};
 }
 
 PumpTime SendTimeTracker::convert_send_time(TimeAnchor time) const {
@@ -59,19 +85,78 @@ PumpTime SendTimeTracker::convert_send_time(TimeAnchor time) const {
 }
 
 void SendTimeTracker::add_sample(const ClockSample& clock) {
-  using Error = decltype(state_.sent_error);
+  follow_wall_clock();
   origin_.add_sample(clock.now, context_.clock.get_time());
-  // The true origin is between the handshake's lower bound and any sample.
-  const Duration error = kRoundingError + std::chrono::abs(to_unix_time(estimate_origin()) -
-                                                           to_unix_time(clock.earliest_origin));
-  // A larger one comes from a step of the wall clock, which the origin follows.
-  if (error < kMaxTransitTime && (state_.sent_error == Error{} || error < state_.sent_error))
-    state_.sent_error = std::chrono::ceil<Error>(error);
+  const Duration handshake_offset = session_start_ ? session_start_->second : wall_offset_;
+  earliest_origin_ = Instant{to_unix_time(clock.earliest_origin) - handshake_offset};
+  update_origin();
+  // The handshake of an earlier boot may have preceded the step.
+  if (!session_start_ && suspended_error_ != Error{}) return;
+  const Error error = compute_handshake_error();
+  if (error != Error{} && (state_.sent_error == Error{} || error < state_.sent_error))
+    state_.sent_error = error;
 }
 
-PumpTime SendTimeTracker::estimate_origin() const {
-  return origin_.estimate_origin(state_.position_time.origin, context_.clock.get_time(),
-                                 context_.wall_clock.get_wall_time());
+Duration SendTimeTracker::read_wall_offset() const {
+  return context_.wall_clock.get_wall_time().time_since_epoch() -
+         context_.clock.get_time().time_since_epoch();
+}
+
+void SendTimeTracker::follow_wall_clock() {
+  const Duration step = read_wall_offset() - wall_offset_;
+  if (std::chrono::abs(step) < kMinClockStep) return;
+  wall_offset_ += step;
+  PumpTime& origin = state_.position_time.origin;
+  if (origin != PumpTime{} && is_origin_current_)
+    origin = to_pump_time(to_unix_time(origin) + step);
+}
+
+void SendTimeTracker::update_origin() {
+  if (!origin_.get_origin()) return;
+  PumpTime& origin = state_.position_time.origin;
+  const bool has_origin = origin != PumpTime{};
+  const Duration delay = measure_sample_delay();
+  const bool has_handshake = session_start_ && earliest_origin_;
+  const bool is_refuted =
+      has_handshake &&
+      earliest_origin_->time_since_epoch() + wall_offset_ - to_unix_time(origin) >
+          kMaxOriginError + compute_max_drift(context_.clock.get_time() - session_start_->first);
+  const bool may_be_transit = delay > Duration{} && delay < kMaxTransitTime;
+  const bool is_kept = has_origin && may_be_transit && !is_refuted && !origin_.has_converged();
+  is_origin_current_ |= !is_kept || delay <= kMaxOriginJitter;
+  if (is_kept) return;
+  origin = to_pump_time(to_unix_time(origin) + delay);
+  if (has_origin && std::chrono::abs(delay) > kMaxOriginError) {
+    if (has_handshake) {
+      state_.sent_error = compute_handshake_error();
+    } else if (state_.sent_error != Error{} && std::chrono::abs(delay) > state_.sent_error) {
+      suspended_error_ = std::exchange(state_.sent_error, {});
+    }
+  }
+  if (state_.sent_error == Error{} && origin_.has_converged())
+    state_.sent_error = std::exchange(suspended_error_, {});
+}
+
+Duration SendTimeTracker::measure_sample_delay() const {
+  return origin_.get_origin().value_or(Instant{}).time_since_epoch() + wall_offset_ -
+         to_unix_time(state_.position_time.origin);
+}
+
+SendTimeTracker::Error SendTimeTracker::compute_handshake_error() const {
+  if (!earliest_origin_) return {};
+  const Duration error =
+      kRoundingError + std::chrono::abs(to_unix_time(state_.position_time.origin) - wall_offset_ -
+                                        earliest_origin_->time_since_epoch());
+  // A larger one comes from a step of the wall clock before this boot.
+  return error < kMaxTransitTime ? std::chrono::ceil<Error>(error) : Error{};
+}
+
+SendTimeTracker::Error SendTimeTracker::compute_error() const {
+  if (state_.sent_error == Error{}) return {};
+  if (!origin_.get_origin()) return is_origin_current_ ? state_.sent_error : Error{};
+  // The true origin is between the handshake's lower bound and any sample.
+  return std::max(state_.sent_error,
+                  std::chrono::ceil<Error>(kRoundingError / 2 + measure_sample_delay()));
 }
 
 }  // namespace fieldmesh

@@ -9,8 +9,15 @@ namespace fieldmesh {
 
 class SendTimeTracker {
  public:
-  SendTimeTracker(const PumpContext& context, ReadingState& state)
-      : context_(context), state_(state) {}
+  using Error = decltype(InboxMessage::sent_error);
+  /// Each field is zero if it is unknown.
+  struct Estimate {
+    PumpTime sent_at{};
+    Error error{};
+    PumpTime origin{};
+  };
+
+  SendTimeTracker(const PumpContext& context, ReadingState& state);
 
   /// Drops the clock samples that have not become the origin.
   void start_session();
@@ -22,17 +29,36 @@ class SendTimeTracker {
   /// Takes the clock of a report. Returns true if the controller needs a better origin.
   bool handle_report_clock(const ClockSample& clock);
   /// Returns the send time of the requested message, whose segment has `header`.
-  PumpTime take_send_time(const UpHeader& header);
+  Estimate take_send_time(const UpHeader& header);
   /// Returns zero if the time is unknown or implausible.
   PumpTime convert_send_time(TimeAnchor time) const;
 
  private:
   void add_sample(const ClockSample& clock);
-  PumpTime estimate_origin() const;
+  /// Returns the wall time at which the pump's monotonic clock read 0.
+  Duration read_wall_offset() const;
+  /// Moves the stored origin by each step of the wall clock since the last call.
+  void follow_wall_clock();
+  /// Replaces the stored origin with the sampled one, unless queueing can explain the difference.
+  void update_origin();
+  /// Returns how much later the sampled origin is than the stored one. Requires a sample.
+  Duration measure_sample_delay() const;
+  /// Returns the bound that `earliest_origin_` gives the stored origin, or zero if there is none.
+  Error compute_handshake_error() const;
+  Error compute_error() const;
 
   const PumpContext& context_;
   ReadingState& state_;
   OriginEstimator origin_;
+  Duration wall_offset_ = read_wall_offset();
+  /// When the session began, and the wall offset then; empty if that was before this boot.
+  std::optional<std::pair<Instant, Duration>> session_start_;
+  /// ClockSample::earliest_origin of the series, on the monotonic clock.
+  std::optional<Instant> earliest_origin_;
+  /// The stored origin is known to be of the present wall clock.
+  bool is_origin_current_ = false;
+  /// The bound from before a step of the clock. It applies again once the samples have converged.
+  Error suspended_error_{};
 };
 
 }  // namespace fieldmesh

@@ -72,7 +72,7 @@ void ValveSession::handle_contact() {
     if (!is_end_of_opening(report.outcome) || !opening || opening->command_id != report.command_id)
       continue;
     opening.reset();
-    record_->valve.observed_at = now;
+    record_->valve.observed_at = context_.get_contact_time();
     writes_.stage_controller(controller_, *record_);
     // A restart has changed the version, and a fail-safe the movement count.
     if (report.outcome != ValveOutcome::kElapsed) is_query_needed_ = true;
@@ -119,15 +119,15 @@ void ValveSession::handle_closed_version(ValveVersion version, std::uint16_t cou
 void ValveSession::observe_valve(const ValveStatus& status, const StateDigest& state) {
   ValveObservation& observation = record_->valve;
   observation.version = status.version;
-  observation.observed_at = context_.wall_clock.get_wall_time();
+  observation.observed_at = context_.get_contact_time();
   if (!status.is_open()) {
     observation.opening.reset();
   } else if (!observation.opening ||
              observation.opening->command_id != status.opening->command_id ||
              record_->is_valve_in_doubt) {
-    observation.opening = {
-        status.opening->command_id,
-        observation.observed_at + std::chrono::ceil<WallTime::duration>(status.opening->remaining)};
+    observation.opening = {status.opening->command_id,
+                           context_.wall_clock.get_wall_time() +
+                               std::chrono::ceil<WallTime::duration>(status.opening->remaining)};
   }
   // Under an earlier state, the controller may yet move to a pump that opens its valve.
   if (state == context_.revocations.get_state().digest && !context_.revocations.has_lost_orders())

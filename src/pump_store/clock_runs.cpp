@@ -17,10 +17,7 @@ HostBoot read_host_boot(WallTime now) {
 void record_clock_run(Database& database, InboxCursor cursor, WallTime now) {
   const HostBoot boot = read_host_boot(now);
   const std::vector<ClockRun> last = load_clock_runs(database, 1);
-  if (!last.empty() && last[0].boot.id == boot.id &&
-      std::chrono::abs(last[0].boot.started_at - boot.started_at) <= kClockJitter) {
-    return;
-  }
+  if (!last.empty() && last[0].boot.has_same_clock(boot)) return;
   database.execute_statement("REPLACE INTO clock_runs VALUES (?, ?, ?, ?)", cursor, now, boot.id,
                              boot.started_at);
 }

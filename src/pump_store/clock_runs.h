@@ -17,6 +17,11 @@ struct HostBoot {
   std::uint64_t id = 0;
   /// The wall time minus the host's uptime. It changes by each step of the wall clock.
   WallTime started_at;
+
+  /// True if both are of one boot, and the wall clock has not stepped in between.
+  bool has_same_clock(const HostBoot& other) const {
+    return id == other.id && std::chrono::abs(started_at - other.started_at) <= kClockJitter;
+  }
 };
 
 /// Consecutive messages that were received in one boot of the host, with no step of the clock.

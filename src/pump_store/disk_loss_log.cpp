@@ -1,5 +1,6 @@
 #include "pump_store/disk_loss_log.h"
 
+#include "pump_store/clock_spans.h"
 #include "pump_store/range_table.h"
 
 namespace fieldmesh {
@@ -46,16 +47,20 @@ bool count_recovered_message(Database& database, const InboxMessage& message) {
 }  // namespace
 
 std::optional<DiskLoss> load_disk_loss(const Database& database) {
-  Query row = database.start_query(
-      "SELECT started_at_ms, updated_at_ms, last_kept_cursor, last_kept_at_ms, is_empty "
-      "FROM disk_loss");
+  // Schema version 6 lacks the last column.
+  Query row = database.start_query("SELECT * FROM disk_loss");
   if (!row.fetch_row()) return std::nullopt;
   DiskLoss loss{.started_at = row.get_time(0),
                 .updated_at = row.get_time(1),
                 .last_kept_cursor = row.get_integer<InboxCursor>(2),
                 .is_empty = row.get_integer<bool>(4)};
   if (row.get_time(3) != WallTime{}) loss.last_kept_at = row.get_time(3);
+  if (!row.is_null(5)) loss.first_started_at = row.get_time(5);
   return loss;
+}
+
+bool is_recent_loss(const Database& database, const DiskLoss& loss, WallTime now) {
+  return RecentTimes(database, now, kLossAlarmDuration).contains_time(loss.updated_at);
 }
 
 void DiskLossLog::write_batch(Database& database, const PumpBatch& batch, WallTime now) const {
@@ -76,9 +81,8 @@ void DiskLossLog::write_batch(Database& database, const PumpBatch& batch, WallTi
     insert_refill(database, source);
     database.execute_statement("UPDATE refills SET has_lost_messages = 1 WHERE source = ?", source);
   }
-  // The notice must outlast the setting of a new host's clock.
-  bool has_progress = !batch.refilling_ids.empty() || loss->updated_at < kEarliestValidWallTime;
-  if (!has_progress && !loss->is_recent(now)) return;
+  bool has_progress = !batch.refilling_ids.empty();
+  if (!has_progress && !is_recent_loss(database, *loss, now)) return;
   for (const InboxMessage& message : batch.messages) {
     has_progress |= count_recovered_message(database, message);
     if (reports_abandoned_opening(message, *loss, now)) mark_valve_closed(database, message.source);
@@ -110,12 +114,19 @@ void DiskLossLog::insert_loss(Database& database, WallTime now) const {
   database.execute_statement("DELETE FROM refills");
   // A counter that fell to an earlier value would look like a reset and further losses.
   database.execute_statement("UPDATE loss_totals SET lost_count = 0, recovered_count = 0");
+  // A new database that has learned of no message is as empty as at its first start, whatever
+  // commands it has accepted since.
+  const bool is_unused = !is_replaced_ && initial_cursor_ == InboxCursor{} &&
+                         !database.query_integer<bool>(
+                             "SELECT 1 FROM ranges WHERE detected_at_ms < ? - 1000", started_at_);
+  const WallTime first_started_at =
+      is_unused ? find_first_start_time(database).value_or(started_at_) : started_at_;
   database.execute_statement(
       "REPLACE INTO disk_loss (rowid, started_at_ms, updated_at_ms, last_kept_cursor,"
-      "                        last_kept_at_ms, is_empty) "
+      "                        last_kept_at_ms, is_empty, first_started_at_ms) "
       "VALUES (1, ?1, ?2, ?3, (SELECT received_at_ms FROM inbox WHERE cursor = ?3),"
-      "        ?3 = 0 AND NOT EXISTS (SELECT 1 FROM commands WHERE created_at_ms < ?1))",
-      started_at_, now, initial_cursor_);
+      "        ?3 = 0 AND NOT EXISTS (SELECT 1 FROM commands WHERE created_at_ms < ?4), ?4)",
+      started_at_, now, initial_cursor_, first_started_at);
 }
 
 }  // namespace fieldmesh

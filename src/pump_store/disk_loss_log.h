@@ -21,11 +21,15 @@ struct DiskLoss {
   std::optional<WallTime> last_kept_at;
   /// Nothing survived.
   bool is_empty = false;
+  /// An empty database may have run before `started_at`, until a restart, without a controller.
+  std::optional<WallTime> first_started_at;
 
-  bool is_recent(WallTime now) const { return now - updated_at < kLossAlarmDuration; }
+  WallTime get_first_start_time() const { return first_started_at.value_or(started_at); }
 };
 
 std::optional<DiskLoss> load_disk_loss(const Database& database);
+/// True unless kLossAlarmDuration has provably passed since DiskLoss::updated_at.
+bool is_recent_loss(const Database& database, const DiskLoss& loss, WallTime now);
 
 /// Writes the tables `disk_loss` and `refills` for one run of the daemon. They only inform the
 /// operator.

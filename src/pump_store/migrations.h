@@ -237,8 +237,20 @@ CREATE VIEW send_time_errors AS SELECT cursor, error_ms FROM inbox_details WHERE
 
 CREATE TABLE command_checksums (position INTEGER PRIMARY KEY, checksum INTEGER NOT NULL) STRICT;
 ALTER TABLE cursor_ranges ADD COLUMN checksum INTEGER;
+ALTER TABLE ranges ADD COLUMN first_origin_ms INTEGER;
+ALTER TABLE ranges ADD COLUMN last_origin_ms INTEGER;
 ALTER TABLE ranges ADD COLUMN checksum INTEGER;
 ALTER TABLE settings ADD COLUMN checksum INTEGER;
+
+-- One row for each run of commits in one boot of the host, with no step of its clock.
+CREATE TABLE clock_spans (
+  position     INTEGER PRIMARY KEY,
+  host_boot_id INTEGER NOT NULL,
+  booted_at_ms INTEGER NOT NULL,
+  first_ms     INTEGER NOT NULL,
+  last_ms      INTEGER NOT NULL
+) STRICT;
+ALTER TABLE disk_loss ADD COLUMN first_started_at_ms INTEGER;
 
 -- A change through SQL is no damage, so it removes the checksum.
 CREATE TRIGGER inbox_updated AFTER UPDATE ON inbox BEGIN

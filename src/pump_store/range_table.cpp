@@ -19,11 +19,12 @@ void write_ranges(Database& database, std::span<const ReadingRange> ranges) {
     lost_count_changes[range.source] -= delete_range(database, range);
     if (range.get_count() == 0) continue;
     database.execute_statement(
-        "INSERT INTO ranges VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, "
-        "row_checksum(?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9))",
+        "INSERT INTO ranges VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, "
+        "row_checksum(?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11))",
         range.source, range.first.stream, range.first.sequence, range.end, range.state,
         range.holder, to_column_time(range.first_sent_at), to_column_time(range.last_sent_at),
-        to_column_time(range.detected_at));
+        to_column_time(range.detected_at), to_column_time(range.first_origin),
+        to_column_time(range.last_origin));
     if (range.state == RangeState::kMissing && range.holder != kNoNode)
       lost_count_changes[range.source] += static_cast<std::int64_t>(range.get_count());
   }
@@ -40,7 +41,7 @@ std::vector<ReadingRange> load_ranges(const Database& database, NodeId source) {
   std::vector<ReadingRange> ranges;
   for (Query row = database.start_query("SELECT * FROM ranges WHERE source = ?", source);
        row.fetch_row();) {
-    row.verify_checksum(9, "ranges");
+    row.verify_checksum(11, "ranges");
     ranges.push_back({.source = source,
                       .first = {row.get_integer<StreamId>(1), row.get_integer<SequenceNumber>(2)},
                       .end = row.get_integer<SequenceNumber>(3),
@@ -48,7 +49,10 @@ std::vector<ReadingRange> load_ranges(const Database& database, NodeId source) {
                       .holder = row.get_integer<NodeId>(5),
                       .first_sent_at = from_column_time(row.get_time(6)),
                       .last_sent_at = from_column_time(row.get_time(7)),
-                      .detected_at = from_column_time(row.get_time(8))});
+                      .detected_at = from_column_time(row.get_time(8)),
+                      // NULL in a row of an earlier version.
+                      .first_origin = from_column_time(row.get_time(9)),
+                      .last_origin = from_column_time(row.get_time(10))});
   }
   return ranges;
 }

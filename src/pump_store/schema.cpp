@@ -115,6 +115,7 @@ Result<Database> open_existing_database(const fs::path& path) {
 void emulate_checksum_tables(Database& database, int version) {
   database.execute_script(fmt::format(
       "PRAGMA temp_store = MEMORY;"
+      "CREATE TEMP TABLE clock_spans (position, host_boot_id, booted_at_ms, first_ms, last_ms);"
       "CREATE TEMP TABLE command_checksums (position INTEGER PRIMARY KEY, checksum);"
       "CREATE TEMP TABLE valve_events (controller, kind, boot_id, uptime_ms, time_ms);"
       "CREATE TEMP {}",

@@ -4,6 +4,7 @@
 #include "pump/controller_record.h"
 #include "pump/valve_status.h"
 #include "pump_store/clock_runs.h"
+#include "pump_store/clock_spans.h"
 #include "pump_store/database_files.h"
 #include "pump_store/inbox_checks.h"
 #include "pump_store/inbox_pruning.h"
@@ -89,6 +90,9 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   if (const auto mark = std::exchange(command_mark_, std::nullopt))
     try_store_access([&] { next_mark = add_batch_counts(database_, *mark, batch); });
   if (!batch.refilling_ids.empty()) try_store_access([&] { renumber_reused_cursors(batch); });
+  // Outside the transaction, so that a damaged table stops no command.
+  bool is_span_due = false;
+  try_store_access([&] { is_span_due = is_clock_span_due(database_, clock_.get_wall_time()); });
   const bool includes_range = !is_range_table_damaged_ || !batch.messages.empty();
   std::optional<std::size_t> uncertain_count_before;
   try {
@@ -102,6 +106,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
       // Only a transaction that writes a page shows that the disk has recovered.
       if (has_failed_) rewrite_header();
       if (includes_range) write_cursor_range();
+      if (is_span_due) record_clock_span(database_, clock_.get_wall_time());
       write_rows(batch);
     });
   } catch (const std::runtime_error& error) {
@@ -406,6 +411,13 @@ std::optional<InboxMessage> SqlitePumpStore::read_inbox(InboxCursor cursor) cons
   const auto messages = query_inbox(database_, {.after = cursor, .max_count = 1});
   if (messages.empty()) return std::nullopt;
   return messages.front().message;
+}
+
+WallTime SqlitePumpStore::find_steady_clock_begin() const {
+  WallTime begin = WallTime::max();
+  try_store_access(
+      [&] { begin = fieldmesh::find_steady_clock_begin(database_, clock_.get_wall_time()); });
+  return begin;
 }
 
 std::size_t SqlitePumpStore::prune_commands(const CommandPage& page) {

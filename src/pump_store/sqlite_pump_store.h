@@ -45,6 +45,7 @@ class SqlitePumpStore final : public PumpStore {
                                            std::size_t max_count) const override;
   std::vector<Command> list_unreported_commands(NodeId destination) const override;
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const override;
+  WallTime find_steady_clock_begin() const override;
   InboxCursor get_last_inbox_cursor() const override { return last_cursor_; }
 
   /// Deletes the oldest messages up to and including `last`, but at most `max_count`, which bounds

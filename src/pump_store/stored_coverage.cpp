@@ -1,6 +1,7 @@
 #include "pump_store/stored_coverage.h"
 
 #include "pump/controller_record.h"
+#include "pump_store/clock_spans.h"
 #include "pump_store/controller_rows.h"
 #include "pump_store/range_table.h"
 
@@ -10,9 +11,8 @@ namespace {
 void append_split_interval(CoverageInterval interval, const PrunedPrefixes& prefixes,
                            std::vector<StoredInterval>& intervals) {
   const auto entry = prefixes.find(get_series(interval.first.stream));
-  const bool is_held =
-      interval.state == CoverageState::kComplete || interval.state == CoverageState::kStandby;
-  if (!is_held || entry == prefixes.end() || entry->second.end <= interval.first.sequence) {
+  if (!interval.is_held() || entry == prefixes.end() ||
+      entry->second.end <= interval.first.sequence) {
     intervals.push_back({interval});
     return;
   }
@@ -20,9 +20,14 @@ void append_split_interval(CoverageInterval interval, const PrunedPrefixes& pref
   StoredInterval& pruned = intervals.emplace_back(StoredInterval{interval, true});
   if (pruned_end >= interval.end) return;
   pruned.end = interval.first.sequence = pruned_end;
-  pruned.to = interval.from = last_pruned_at;
+  // A step of the clock may have narrowed the interval, which the split must not undo.
+  if (interval.to == PumpTime{} && interval.from == PumpTime{})
+    return intervals.push_back({interval});
+  pruned.to =
+      last_pruned_at == PumpTime{} ? last_pruned_at : std::max(last_pruned_at, interval.from);
+  interval.from = pruned.to;
   // Send times are whole seconds apart, and the rest must not claim that of a pruned message.
-  if (last_pruned_at != PumpTime{}) interval.from = to_pump_time(to_unix_time(last_pruned_at) + 1s);
+  if (last_pruned_at != PumpTime{}) interval.from = to_pump_time(to_unix_time(pruned.to) + 1s);
   if (interval.to != PumpTime{}) interval.from = std::min(interval.from, interval.to);
   intervals.push_back({interval});
 }
@@ -32,11 +37,17 @@ void append_split_interval(CoverageInterval interval, const PrunedPrefixes& pref
 std::vector<StoredInterval> load_coverage(const Database& database, NodeId source) {
   const ReadSnapshot snapshot(database);
   std::vector<ReadingRange> ranges = load_ranges(database, source);
-  if (const auto row = find_controller_row(database, source))
-    apply_open_range(parse_controller_row(*row).readings.open_range, ranges);
+  const auto row = find_controller_row(database, source);
+  const ReadingState state = row ? parse_controller_row(*row).readings : ReadingState{};
+  apply_open_range(state.open_range, ranges);
   const PrunedPrefixes prefixes = load_pruned_prefixes(database, source);
   std::vector<StoredInterval> intervals;
-  for (const CoverageInterval& interval : compute_coverage(ranges))
+  const ClockSteps steps(database);
+  const auto query_steps = [&](const ReadingRange& range) {
+    return steps.sum_steps_since(to_column_time(std::max(range.last_sent_at, range.detected_at)),
+                                 is_same_series(range.first.stream, state.clock_series));
+  };
+  for (const CoverageInterval& interval : compute_coverage(ranges, query_steps))
     append_split_interval(interval, prefixes, intervals);
   return intervals;
 }
@@ -54,10 +65,14 @@ std::vector<NodeId> list_range_sources(const Database& database, NodeId after,
 }
 
 std::vector<NodeId> list_alarm_candidates(const Database& database, WallTime time) {
-  // A range has no alarm if it is not missing, and continues its own series or the end of another.
+  // A range has no alarm if it is not missing, and continues its own series or the end of another
+  // that no other range continues.
   Query row = database.start_query(
       "SELECT DISTINCT source FROM ranges AS range INDEXED BY ranges_by_time "
-      "WHERE detected_at_ms > ?1 AND (state = ?2 OR NOT EXISTS ("
+      "WHERE detected_at_ms > ?1 AND (state = ?2 OR EXISTS ("
+      "  SELECT 1 FROM ranges INDEXED BY ranges_by_end"
+      "  WHERE source = range.source AND end_sequence > range.first_sequence"
+      "  AND first_sequence = range.first_sequence AND stream != range.stream) OR NOT EXISTS ("
       "  SELECT 1 FROM ranges AS previous INDEXED BY ranges_by_end"
       "  WHERE source = range.source AND end_sequence = range.first_sequence"
       "  AND (stream >> ?3 = range.stream >> ?3 OR NOT EXISTS ("

@@ -21,7 +21,7 @@ std::vector<NodeId> list_range_sources(const Database& database, NodeId after,
                                        std::size_t max_count);
 
 /// Returns every source with an interval that has an alarm and was detected after `time`, and
-/// possibly others. It reads no range that is older.
+/// possibly others. It reads no range that is older, unless its numbers are higher.
 std::vector<NodeId> list_alarm_candidates(const Database& database, WallTime time);
 
 /// Returns the messages in state kPending, by source.

@@ -1,15 +1,19 @@
 #include "station/reading_alarms.h"
 
+#include "pump_store/clock_spans.h"
 #include "pump_store/stored_coverage.h"
 #include "station/device_list.h"
 
 namespace fieldmesh::station {
 namespace {
 
-void add_legacy_gaps(const Database& database, WallTime cutoff, ReadingLosses& losses) {
-  for (Query row = database.start_query(
-           "SELECT source, message_count, sequence FROM gaps WHERE detected_at_ms > ?", cutoff);
+void add_legacy_gaps(const Database& database, const RecentTimes& recent, ReadingLosses& losses) {
+  for (Query row =
+           database.start_query("SELECT source, message_count, sequence, detected_at_ms FROM gaps "
+                                "WHERE detected_at_ms > ?",
+                                recent.get_earliest_time());
        row.fetch_row();) {
+    if (!recent.contains_time(row.get_time(3))) continue;
     const auto id = row.get_integer<NodeId>(0);
     const auto count = row.get_integer<std::size_t>(1);
     losses.recently_lost_count += count;
@@ -33,11 +37,12 @@ ReadingLosses load_reading_losses(const Database& database, WallTime now) {
     losses.recovered_count = totals.get_integer<std::size_t>(1);
   }
   if (const auto loss = load_disk_loss(database)) losses.last_kept_cursor = loss->last_kept_cursor;
-  const WallTime cutoff = now - kLossAlarmDuration;
-  add_legacy_gaps(database, cutoff, losses);
-  for (const NodeId id : list_alarm_candidates(database, cutoff)) {
+  const RecentTimes recent(database, now, kLossAlarmDuration);
+  add_legacy_gaps(database, recent, losses);
+  for (const NodeId id : list_alarm_candidates(database, recent.get_earliest_time())) {
     for (const StoredInterval& interval : load_coverage(database, id)) {
-      if (to_wall_time(interval.detected_at) <= cutoff) continue;
+      const std::optional<WallTime> detected_at = to_wall_time(interval.detected_at);
+      if (!detected_at || !recent.contains_time(*detected_at)) continue;
       if (interval.alarm == CoverageAlarm::kReadingsUnverified)
         losses.ids_with_unverified_gap.insert(id);
       if (interval.alarm != CoverageAlarm::kReadingsLost) continue;

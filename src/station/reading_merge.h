@@ -26,13 +26,26 @@ class ReadingMerge {
   std::uint64_t get_remaining_cursor_count() const { return remaining_count_; }
 
  private:
-  /// Returns a time before which none of the inserted readings was sent.
+  /// Returns a time before which none of the inserted readings was sent, except for those of
+  /// `undated_sources_`.
   WallTime insert_copies(const ReadingQuery& query, const ProgressHandler& on_progress);
-  void delete_copies(const ReadingQuery& query);
+  /// Deletes the readings whose first copy is outside the period of `query`.
+  void delete_outranked_copies(const ReadingQuery& query, WallTime earliest_sent_at);
+  /// Returns kNoNode after the last one.
+  NodeId find_next_source(NodeId after) const;
+  /// True if the database's coverage has a reading that insert_copies() has read only elsewhere.
+  bool has_unread_copy(std::size_t database_index, NodeId source) const;
+  /// As delete_outranked_copies(), for one source and the copies in `database`.
+  void delete_source_copies(const Database& database, ReadingQuery query, NodeId source);
+  /// Deletes the copies that the first `max_count` readings of `query` outrank.
+  void delete_copies(const Database& database, ReadingQuery query,
+                     std::size_t max_count = SIZE_MAX);
 
   std::span<const Database> databases_;
   const SiteIndex& sites_;
   Database copies_;
+  /// The sources with a reading that has no send time, or was received under an unset clock.
+  std::set<NodeId> undated_sources_;
   std::optional<Query> sorted_copies_;
   std::uint64_t remaining_count_ = 0;
 };

@@ -134,7 +134,7 @@ Recovery load_recovery(const Database& database, const DiskLoss& loss, NodeId pu
 std::optional<Recovery> load_current_recovery(const Database& database,
                                               const PumpDirectory& directory, WallTime now) {
   const std::optional<DiskLoss> loss = load_disk_loss(database);
-  if (!loss || !loss->is_recent(now)) return std::nullopt;
+  if (!loss || !is_recent_loss(database, *loss, now)) return std::nullopt;
   const Result<NodeId> pump_id = directory.read_pump_id();
   if (!pump_id) throw StoreError(pump_id.error().message);
   return load_recovery(database, *loss, *pump_id);

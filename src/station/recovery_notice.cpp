@@ -120,7 +120,8 @@ std::string describe_recovery(const Recovery& recovery, const SiteIndex& sites) 
   std::string text = fmt::format(
       "the pump started at {} with {} database{}. Recovered: {}. Awaited: {}. "
       "Known to be lost: {}. Unknown: {}. ",
-      format_to_seconds(loss.started_at), loss.is_empty ? "an empty" : "a restored or copied",
+      format_to_seconds(loss.get_first_start_time()),
+      loss.is_empty ? "an empty" : "a restored or copied",
       loss.last_kept_at ? " whose last message arrived at " + format_to_seconds(*loss.last_kept_at)
                         : "",
       describe_messages(recovery, &SiteRecovery::recovered, sites),
@@ -151,7 +152,7 @@ Json encode_recovery(const Recovery& recovery, const SiteIndex& sites) {
                     {"lost", encode_period(site.lost)},
                     {"unknown", site.unknown ? encode_bounds(*site.unknown) : Json()}});
   }
-  return {{"detected_us", client::to_microseconds(recovery.loss.started_at)},
+  return {{"detected_us", client::to_microseconds(recovery.loss.get_first_start_time())},
           {"kind", recovery.loss.is_empty ? "empty" : "restored"},
           {"last_kept_us", encode_bound(recovery.loss.last_kept_at)},
           {"message", describe_recovery(recovery, sites)},

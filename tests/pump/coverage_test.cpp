@@ -79,6 +79,53 @@ TEST(CoverageTest, RestartWithOtherNumbersRaisesAnAlarmUnlessItIsShort) {
   }
 }
 
+TEST(CoverageTest, OnlyOneRunContinuesAnEnd) {
+  const ReadingRange copied = make_range(9, 0, 10, 10, 14);
+  const ReadingRange replaced = make_range(3, 10, 20, 15, 19);
+  EXPECT_THAT(list_alarms({copied, replaced, make_range(5, 10, 11, 30, 30)}),
+              ElementsAre(CoverageAlarm::kReadingsUnverified));
+  EXPECT_THAT(list_alarms({copied, replaced, make_range(5, 10, 11, 21, 21)}), IsEmpty());
+}
+
+TEST(CoverageTest, StepBackAcrossARestartNeitherRaisesNorHidesAnAlarm) {
+  const ReadingRange earlier = make_range(9, 0, 5, 100, 140);
+  EXPECT_THAT(list_alarms({earlier, make_range(3, 5, 9, 20, 30)}), IsEmpty());
+  EXPECT_THAT(list_alarms({earlier, make_range(3, 0, 9, 138, 150)}),
+              ElementsAre(CoverageAlarm::kReadingsUnverified));
+}
+
+/// Dates `range` by a clock on which the controller booted at `minute`.
+ReadingRange set_origin(ReadingRange range, int minute) {
+  range.first_origin = range.last_origin = make_time(minute);
+  return range;
+}
+
+TEST(CoverageTest, CompleteIntervalHoldsOnBothSidesOfAClockStep) {
+  const ReadingRange earlier = set_origin(make_range(7, 5, 9, 110, 150), 100);
+  const auto get_times = [&](const ReadingRange& later) {
+    const CoverageInterval interval = compute_coverage(std::vector{earlier, later}).at(1);
+    EXPECT_EQ(interval.get_count(), 7U);
+    return std::pair(interval.from, interval.to);
+  };
+  EXPECT_EQ(get_times(set_origin(make_range(7, 9, 12, 181, 190), 130)),
+            std::pair(make_time(140), make_time(190)));
+  EXPECT_EQ(get_times(set_origin(make_range(7, 9, 12, 121, 130), 70)),
+            std::pair(make_time(110), make_time(130)));
+  EXPECT_EQ(get_times(set_origin(make_range(7, 9, 12, 61, 70), 10)),
+            std::pair(make_time(61), make_time(70)));
+}
+
+TEST(CoverageTest, StepAfterTheLastReadingOfABootNarrowsItsInterval) {
+  const std::vector ranges{set_origin(make_range(7, 5, 9, 110, 150), 100)};
+  const auto get_times = [&](Duration step) {
+    const auto interval = compute_coverage(ranges, [=](const ReadingRange&) { return step; }).at(1);
+    return std::pair(interval.from, interval.to);
+  };
+  EXPECT_EQ(get_times(5min), std::pair(make_time(115), make_time(150)));
+  EXPECT_EQ(get_times(-5min), std::pair(make_time(110), make_time(145)));
+  EXPECT_EQ(get_times(1h), std::pair(PumpTime{}, PumpTime{}));
+}
+
 TEST(CoverageTest, AbsentRangeTakesItsBoundsFromItsNeighbors) {
   const std::vector ranges{make_range(7, 0, 5, 10, 14), make_range(7, 8, 9, 30, 30),
                            make_range(7, 5, 8, 0, 0, RangeState::kElsewhere, NodeId{11})};

@@ -1,5 +1,5 @@
-// Seeded mixes of moves, revocations, kills, corruption and lost disks, then a phase without
-// faults. FIELDMESH_FIRST_SEED and FIELDMESH_SEED_COUNT select a longer campaign.
+// Seeded mixes of moves, revocations, kills, corruption, lost disks and clock steps, then a phase
+// without faults. FIELDMESH_FIRST_SEED and FIELDMESH_SEED_COUNT select a longer campaign.
 #include <cstdlib>
 
 #include "support/transport/holder_testbed.h"
@@ -14,7 +14,7 @@ class ReadingCampaign : HolderTestbed {
  public:
   explicit ReadingCampaign(std::uint64_t seed) : HolderTestbed(seed), backups_(pumps.size()) {}
 
-  void run_campaign(FaultSet fault_set, bool has_standbys) {
+  void run_campaign(FaultSet fault_set, bool has_standbys, bool has_clock_steps) {
     std::vector<Action> actions = make_actions();
     if (has_standbys) {
       enable_failover({pumps[1]->identity.get_id(), pumps[2]->identity.get_id()});
@@ -32,6 +32,7 @@ class ReadingCampaign : HolderTestbed {
     std::discrete_distribution<std::size_t> distribution(weights.begin(), weights.end());
     for (int step = 1; step <= 100 && !testing::Test::HasFailure(); ++step) {
       actions[distribution(environment.random)].second();
+      if (has_clock_steps && draw_index(12) == 0) step_clock();
       run_for(1ms * (16U << draw_index(13)));
       if (step % 10 == 0) check_pumps();
     }
@@ -50,6 +51,7 @@ class ReadingCampaign : HolderTestbed {
     check_losses_are_counted();
     check_losses_are_real();
     check_intact_history();
+    if (has_clock_steps) check_present_clock();
   }
 
  private:
@@ -94,6 +96,18 @@ class ReadingCampaign : HolderTestbed {
     if (draw_index(4) == 0) path.silent_ids.insert(draw_pump().identity.get_id());
     send_readings(1);
     run_for(1s * draw_index(200));
+  }
+
+  /// All pumps share the clock. A pump that restarts at the step cannot observe it.
+  void step_clock() {
+    const std::array<WallTime::duration, 4> steps{90s, 5min, 2h, 30 * 24h};
+    const WallTime::duration step = steps.at(draw_index(steps.size()));
+    environment.wall_origin += draw_index(2) == 0 ? step : -step;
+    if (draw_index(8) == 0) environment.wall_origin = wall_origins_.begin()->second;
+    wall_origins_[environment.now] = environment.wall_origin;
+    for (Pump* node : pumps) {
+      if (draw_index(2) == 0) node->restart_node();
+    }
   }
 
   void send_readings(std::size_t count) {
@@ -246,7 +260,88 @@ class ReadingCampaign : HolderTestbed {
   }
 
   void check_pumps() {
-    for (const Pump* node : pumps) check_safety(*node, controller);
+    for (const Pump* node : pumps) {
+      check_safety(*node, controller);
+      check_send_times(*node);
+      for (const CoverageInterval& interval : compute_coverage(read_ranges(*node))) {
+        EXPECT_TRUE(std::ranges::any_of(
+            wall_origins_, [&](const auto& entry) { return is_proven(interval, entry.second); }))
+            << "R1: on no clock has the interval at " << to_underlying(interval.first.sequence)
+            << " only its own readings";
+      }
+    }
+  }
+
+  /// Returns the send time of a reading on the clock that began at `wall_origin`.
+  WallTime get_send_time(MessageNumber number, WallTime wall_origin) const {
+    return wall_origin + std::chrono::floor<WallTime::duration>(
+                             controller.send_times.at(number).time_since_epoch());
+  }
+
+  /// True unless `interval` is held, and claims a time before its first reading or after its last.
+  bool is_proven(const CoverageInterval& interval, WallTime wall_origin) const {
+    if (!interval.is_held()) return true;
+    const auto get_time = [&](std::size_t offset) -> std::optional<WallTime> {
+      const StreamId series = get_series(interval.first.stream);
+      for (auto entry = controller.accepted.lower_bound({series, {}});
+           entry != controller.accepted.end() && is_same_series(entry->first.stream, series);
+           ++entry) {
+        if (entry->first.sequence == interval.first.sequence + offset)
+          return get_send_time(entry->second, wall_origin);
+      }
+      return std::nullopt;
+    };
+    const auto first = get_time(0);
+    const auto last = get_time(interval.get_count() - 1);
+    return (!first || to_wall_time(interval.from).value_or(*first) >= *first - kMaxPathDelay) &&
+           (!last || to_wall_time(interval.to).value_or(*last) <= *last + kMaxPathDelay);
+  }
+
+  /// A send time with a bound is within it, on a clock that has run since the reading was accepted.
+  /// One without is right on some clock, or late by the transit of its only sample.
+  void check_send_times(const Pump& node) const {
+    for (auto message = node.transport->read_inbox({}); message;
+         message = node.transport->read_inbox(message->cursor)) {
+      const std::optional<WallTime> sent_at = to_wall_time(message->sent_at);
+      if (!sent_at || message->kind == MessageKind::kValve) continue;
+      const MessageNumber number = Reader(message->payload).read_u32();
+      const bool has_bound = message->sent_error.count() > 0;
+      const auto first_clock =
+          has_bound ? std::prev(wall_origins_.upper_bound(controller.send_times.at(number) - 1us))
+                    : wall_origins_.begin();
+      WallTime::duration error = WallTime::duration::max();
+      for (auto clock = first_clock; clock != wall_origins_.end(); ++clock) {
+        const WallTime::duration delay = *sent_at - get_send_time(number, clock->second);
+        const bool may_be_transit = !has_bound && delay > 0s && delay < kMaxTransitTime;
+        error = std::min(error, may_be_transit ? WallTime::duration{} : std::chrono::abs(delay));
+      }
+      ASSERT_LE(error / 1ms, has_bound ? message->sent_error / 1ms : 2500)
+          << "the send time of reading " << number;
+    }
+  }
+
+  /// After enough readings on a good path, their interval is right on the present clock.
+  void check_present_clock() {
+    if (revoked_ids_.contains(kControllerId)) return;
+    for (unsigned count = 0; count < 2 * kConvergedClockSampleCount; ++count) {
+      send_readings(1);
+      run_for(30s);
+    }
+    check_pumps();
+    const Pump& owner = **std::ranges::find(
+        pumps, current_pump_id, [](const Pump* each) { return each->identity.get_id(); });
+    const InboxMessage last = owner.read_messages().back();
+    const WallTime expected = get_send_time(
+        static_cast<MessageNumber>(controller.send_times.size() - 1), environment.wall_origin);
+    EXPECT_LE(std::chrono::abs(to_wall_time(last.sent_at).value() - expected), 1100ms);
+    for (const CoverageInterval& interval : compute_coverage(read_ranges(owner))) {
+      if (!is_same_series(interval.first.stream, last.id.stream)) continue;
+      EXPECT_TRUE(is_proven(interval, environment.wall_origin))
+          << "R1: the interval at " << to_underlying(interval.first.sequence);
+      if (interval.end == last.id.sequence + 1) {
+        EXPECT_GE(interval.to, last.sent_at);
+      }
+    }
   }
 
   /// With the controller's disk intact, some pump reports each reading that none has as missing.
@@ -319,6 +414,11 @@ class ReadingCampaign : HolderTestbed {
     EXPECT_THAT(controller.unordered, testing::IsEmpty());
   }
 
+  /// The tolerance of an interval's times, for delayed samples. It is less than the smallest step.
+  static constexpr auto kMaxPathDelay = 60s;
+
+  /// TestEnvironment::wall_origin from each time on.
+  std::map<Instant, WallTime> wall_origins_{{Instant{}, environment.wall_origin}};
   std::vector<Disk> backups_;
   Disk controller_backup_;
   std::set<NodeId> revoked_ids_;
@@ -333,13 +433,14 @@ std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-void run_seeds(std::uint64_t default_seed_count, FaultSet fault_set, bool has_standbys = false) {
+void run_seeds(std::uint64_t default_seed_count, FaultSet fault_set, bool has_standbys = false,
+               bool has_clock_steps = false) {
   const std::uint64_t first_seed = read_setting("FIELDMESH_FIRST_SEED", 0);
   const std::uint64_t end_seed =
       first_seed + read_setting("FIELDMESH_SEED_COUNT", default_seed_count);
   for (std::uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("FIELDMESH_FIRST_SEED=" + std::to_string(seed));
-    ReadingCampaign(seed).run_campaign(fault_set, has_standbys);
+    ReadingCampaign(seed).run_campaign(fault_set, has_standbys, has_clock_steps);
   }
 }
 
@@ -364,6 +465,18 @@ TEST(RandomReadingTest, LossesAreExactWithFailover) {
 
 TEST(RandomReadingTest, FailoverCausesNoAlarmAndNoDisorder) {
   run_seeds(30, FaultSet::kIntactDisks, /*has_standbys=*/true);
+}
+
+TEST(RandomReadingTest, InvariantsHoldUnderEveryFaultWithClockSteps) {
+  run_seeds(40, FaultSet::kAll, /*has_standbys=*/false, /*has_clock_steps=*/true);
+}
+
+TEST(RandomReadingTest, LossesAreExactWithFailoverAndClockSteps) {
+  run_seeds(20, FaultSet::kIntactController, /*has_standbys=*/true, /*has_clock_steps=*/true);
+}
+
+TEST(RandomReadingTest, ClockStepsCauseNoAlarm) {
+  run_seeds(20, FaultSet::kIntactDisks, /*has_standbys=*/false, /*has_clock_steps=*/true);
 }
 
 }  // namespace

@@ -282,6 +282,50 @@ TEST_F(SendTimeTest, FollowsCorrectionOfTheWallClock) {
   expect_send_times();
 }
 
+TEST_F(SendTimeTest, FollowsASmallStepAtOnceWhileThePumpRuns) {
+  send_readings(1);
+  environment.wall_origin += 5min;
+  send_readings(2);
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, ErrorBoundCoversAStepWhileThePumpWasOff) {
+  for (const WallTime::duration step : {300s, -300s, 20s, 86'400s}) {
+    send_readings(10);
+    environment.wall_origin += step;
+    pump.restart_node();
+    path.settings.is_reachable = false;
+    send_readings(2);
+    path.settings = {};
+  }
+  send_readings(12);
+  const std::vector<InboxMessage> messages = pump.read_messages();
+  ASSERT_EQ(messages.size(), expected_times.size());
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    if (messages[index].sent_error == 0s) continue;
+    const auto error =
+        to_wall_time(messages[index].sent_at).value() - expected_times[index].value();
+    EXPECT_LE(std::chrono::abs(error), messages[index].sent_error) << "reading " << index;
+  }
+  EXPECT_GT(messages.back().sent_error, 0s);
+  EXPECT_LE(messages.back().sent_error, 2s);
+}
+
+TEST_F(SendTimeTest, RefillDatesTheReadingsAfterAnEvictedAnchor) {
+  send_readings(30);
+  controller.restart_node();
+  while (controller.transport->get_store().get_outbox_range().oldest == SequenceNumber{})
+    send_readings(1, 1s);
+  run_for(1min);
+  pump.restart_node(Disk{});
+  run_for(10min);
+  const InboxMessage oldest = pump.read_messages().at(0);
+  const std::size_t index = to_underlying(oldest.id.sequence);
+  ASSERT_LT(index, 30U);
+  ASSERT_NE(oldest.sent_at, PumpTime{});
+  EXPECT_LE(std::chrono::abs(*to_wall_time(oldest.sent_at) - expected_times[index].value()), 1s);
+}
+
 TEST_F(SendTimeTest, IsUnknownIfTheWallClockWasFirstSetDuringTheOutage) {
   environment.wall_origin = WallTime{1h};
   send_readings(1);

@@ -44,6 +44,25 @@ TEST_F(ValveStateTest, EndOfAnOpeningIsUnknownAfterAnAssignmentThatAFullDiskHasN
   EXPECT_FALSE(state.closes_at);
 }
 
+TEST_F(ValveStateTest, ReadingThatWaitedDuringAPauseIsNoNewContact) {
+  run_for(10s);
+  ASSERT_EQ(get_position(), ValvePosition::kClosed);
+  const WallTime paused_at = environment.get_wall_time();
+  pump.is_paused = true;
+  controller.send_messages(1);
+  run_for(1s);
+  path.settings.drop_filter = drop_all;
+  run_for(135s);
+  pump.is_paused = false;
+  run_for(3s);
+  ASSERT_EQ(pump.read_messages().size(), 1U);
+  EXPECT_EQ(get_position(), ValvePosition::kUnknown);
+  EXPECT_LE(get_valve_state().observed_at, paused_at);
+  path.settings = {};
+  run_for(2min);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+}
+
 TEST_F(ValveStateTest, EndOfAnOpeningIsUnknownAfterAnAssignment) {
   open_valve(1h);
   run_for(5s);

@@ -143,11 +143,40 @@ TEST_F(StoredCoverageTest, LossAlarmsForAWeekAndItsCountersNeverFall) {
 
   commit_ranges({make_reading_range(kMissing, 0, 20, kUnknownStream),
                  make_reading_range(kUnordered, 20, 30)});
+  add_uptime(169h);
   const ReadingLosses losses = load_reading_losses(reader, kStartTime + 169h);
   EXPECT_THAT(losses.ids_with_loss, IsEmpty());
   EXPECT_EQ(losses.lost_count, 30);
   EXPECT_EQ(losses.recovered_count, 10);
   EXPECT_EQ(query_gaps(reader, sites).at("gaps").at(0).at("message_count"), 20);
+}
+
+TEST_F(StoredCoverageTest, RollbackToTheEndOfABootIsAGap) {
+  std::vector ranges{make_reading_range(kStored, 0, 10, StreamId{1U << 12U}),
+                     make_reading_range(kStored, 10, 20, StreamId{2U << 12U}),
+                     make_reading_range(kStored, 10, 11, StreamId{3U << 12U})};
+  ranges[0].detected_at = ranges[1].detected_at =
+      to_pump_time(kStartTime.time_since_epoch() - 999h);
+  ranges[2].first_sent_at = ranges[2].last_sent_at =
+      to_pump_time(kStartTime.time_since_epoch() + 1h);
+  commit_ranges(ranges);
+  EXPECT_THAT(load_reading_losses(reader, kStartTime).ids_with_unverified_gap,
+              ElementsAre(NodeId{7}));
+}
+
+TEST_F(StoredCoverageTest, RecordedStepNarrowsAnIntervalWithoutANewReading) {
+  ReadingRange range = make_reading_range(kStored, 0, 1000);
+  range.first_origin = range.last_origin = range.first_sent_at;
+  clock.time += 1000s;
+  commit_ranges({range});
+  EXPECT_THAT(store->load_ranges(NodeId{7}), ElementsAre(range));
+  EXPECT_LE(store->find_steady_clock_begin(), clock.time);
+  clock.time += 300s;
+  EXPECT_EQ(store->find_steady_clock_begin(), WallTime::max());
+  commit_ranges({});
+  const StoredInterval interval = load_coverage(reader, NodeId{7}).at(1);
+  EXPECT_GT(to_wall_time(interval.from), kStartTime + 290s);
+  EXPECT_EQ(interval.to, range.last_sent_at);
 }
 
 TEST_F(StoredCoverageTest, CandidatesIncludeEverySourceWithAnAlarm) {
@@ -201,7 +230,9 @@ TEST_F(StoredCoverageTest, AlarmCostDoesNotDependOnOlderRanges) {
       ranges.push_back(make_reading_range(kStored, boot, boot + 1, StreamId{(boot + 1) << 12U}));
       ranges.back().detected_at = to_pump_time(kStartTime.time_since_epoch() + 24h * boot);
     }
+    clock.time = kStartTime + 24h * (boot - 8);
     commit_ranges(ranges);
+    add_uptime(8 * 24h);
     counter.take_count();
     EXPECT_THAT(load_reading_losses(reader, kStartTime + 24h * boot).ids_with_unverified_gap,
                 IsEmpty());

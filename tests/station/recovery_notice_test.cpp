@@ -89,8 +89,11 @@ TEST_F(RecoveryNoticeTest, NamesSitesAndPeriodsAndLastsAcrossRestarts) {
                               "until 2024-10-04T00:00:10Z. "),
                     HasSubstr("1 controller(s) that have not reported (8 \"Weir\")"),
                     HasSubstr("all earlier commands is gone"), HasSubstr("keep the pump running")));
-  EXPECT_TRUE(recovery.loss.is_recent(clock.time + 167h));
-  EXPECT_FALSE(recovery.loss.is_recent(clock.time + 169h));
+  EXPECT_TRUE(is_recent_loss(reader, recovery.loss, clock.time + 169h)) << "a step is no age";
+  add_uptime(167h);
+  EXPECT_TRUE(is_recent_loss(reader, recovery.loss, clock.time + 167h));
+  add_uptime(2h);
+  EXPECT_FALSE(is_recent_loss(reader, recovery.loss, clock.time + 169h));
 }
 
 TEST_F(RecoveryNoticeTest, RangesOfARevokedPumpAreNotPartOfIt) {
@@ -170,7 +173,7 @@ TEST_F(RecoveryNoticeTest, ControllerThatReturnsLateContinuesIt) {
   restart_after(30 * 24h);
   commit_batch({.refilling_ids = {NodeId{8}}});
   const Recovery recovery = load_notice();
-  EXPECT_TRUE(recovery.loss.is_empty && recovery.loss.is_recent(clock.time));
+  EXPECT_TRUE(recovery.loss.is_empty && is_recent_loss(reader, recovery.loss, clock.time));
   EXPECT_EQ(recovery.sites.at(kSource).recovered.message_count, 10);
 }
 
@@ -179,8 +182,30 @@ TEST_F(RecoveryNoticeTest, OutlastsTheSettingOfTheClock) {
   commit_inventory();
   clock.time = kStartTime + 1h;
   commit_message(20);
-  EXPECT_TRUE(load_notice().loss.is_recent(clock.time));
+  EXPECT_TRUE(is_recent_loss(reader, load_notice().loss, clock.time));
   EXPECT_EQ(load_notice().sites.at(kSource).awaited.message_count, 10);
+}
+
+TEST_F(RecoveryNoticeTest, OutlastsTheCorrectionOfASlowClockWithItsAlarm) {
+  restart_after(-30 * 24h);
+  commit_inventory();
+  clock.time += 30 * 24h;
+  for (int commit_count = 0; commit_count < 2; ++commit_count) {
+    EXPECT_TRUE(is_recent_loss(reader, load_notice().loss, clock.time));
+    EXPECT_EQ(load_reading_losses(reader, clock.time).recently_lost_count, 10);
+    commit_batch({});
+  }
+}
+
+TEST_F(RecoveryNoticeTest, EmptyDatabaseThatRestartsBeforeItsFirstContactIsEmpty) {
+  const WallTime first_started_at = clock.time;
+  commit_batch(
+      {.commands = {{.destination = kSource, .id = {kStream, {}}, .created_at = clock.time}}});
+  restart_after(10s);
+  commit_inventory();
+  const Json notice = encode_recovery(load_notice(), sites);
+  EXPECT_EQ(notice.at("kind"), "empty");
+  EXPECT_EQ(notice.at("detected_us"), client::to_microseconds(first_started_at));
 }
 
 TEST_F(RecoveryNoticeTest, NamesTheValvesThatThisLossHasClosed) {

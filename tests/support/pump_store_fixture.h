@@ -71,6 +71,15 @@ struct SqliteFixture {
     store.emplace(open_station_database(path).value(), clock, reserved_bytes);
   }
 
+  /// Makes the last clock span `duration` longer, as if the pump had run on.
+  void add_uptime(WallTime::duration duration) const {
+    Database(path, Database::Access::kReadWrite)
+        .execute_statement(
+            "UPDATE clock_spans SET last_ms = last_ms + ? "
+            "WHERE position = (SELECT max(position) FROM clock_spans)",
+            duration.count());
+  }
+
   TemporaryDirectory directory;
   std::filesystem::path path = directory.get_path() / "station.db";
   ManualWallClock clock;

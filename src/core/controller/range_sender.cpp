@@ -8,7 +8,7 @@ namespace {
 constexpr unsigned kMaxRepeatCount = 3;
 /// A path that is slow this many more times is taken to be slow at all times.
 constexpr unsigned kMaxClockRetryCount = 2;
-/// How long an unordered range may delay a new message. Each interruption costs about two pages.
+/// How long unordered ranges may delay a new message. Each interruption costs about two pages.
 constexpr Duration kUnorderedTimeSlice = 10s;
 /// A message to a standby follows the previous one after this multiple of the path's queueing
 /// delay. That bounds the queues for any number of controllers, and makes the controllers take
@@ -89,7 +89,8 @@ void RangeSender::follow_request(const RangeRequest& request, std::optional<Dura
   request_ = request;
   is_reconciled_ = request.end == kNoEnd && !request.needs_rescan();
   if (!was_range_open) {
-    range_opened_at_ = context_.clock.get_time();
+    if (!request.is_ordered && unordered_slice_end_ == kNever)
+      unordered_slice_end_ = context_.clock.get_time() + kUnorderedTimeSlice;
     source_.handle_page_answer(page_counter_);
   }
   if (is_preemption_due()) {
@@ -113,10 +114,11 @@ void RangeSender::follow_request(const RangeRequest& request, std::optional<Dura
 bool RangeSender::is_preemption_due() const {
   return context_.pump_id == outbox_.get_pump_id() && !request_.is_ordered &&
          get_head().sequence < outbox_.get_range().first_queued && outbox_.get_queued_count() > 0 &&
-         context_.clock.get_time() >= range_opened_at_ + kUnorderedTimeSlice;
+         context_.clock.get_time() >= unordered_slice_end_;
 }
 
 void RangeSender::prioritize_backlog() {
+  unordered_slice_end_ = kNever;
   if (context_.pump_id == outbox_.get_pump_id()) backlog_end_ = outbox_.get_range().end;
 }
 

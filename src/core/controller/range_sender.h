@@ -84,7 +84,8 @@ class RangeSender {
   void follow_request(const RangeRequest& request, std::optional<Duration> echo_age);
   /// True while the queued messages go ahead of unordered ranges. See InventoryPage::has_backlog.
   bool has_backlog_priority() const { return outbox_.get_range().first_queued < backlog_end_; }
-  /// True if the open range is unordered and has had its time, while other messages are queued.
+  /// True if the open range is unordered and the time slice has ended, while other messages are
+  /// queued.
   bool is_preemption_due() const;
   /// Gives the messages that are queued now priority, unless the session is secondary.
   void prioritize_backlog();
@@ -112,7 +113,8 @@ class RangeSender {
   SequenceNumber listed_end_ = kNoEnd;
   /// The end of the log at the last prioritize_backlog().
   SequenceNumber backlog_end_{};
-  Instant range_opened_at_{};
+  /// When the unordered ranges since the last prioritize_backlog() have had their time.
+  Instant unordered_slice_end_ = kNever;
   Instant message_sent_at_{};
   /// UpHeader::counter of the current page's first transmission.
   std::uint32_t page_counter_ = 0;

@@ -21,13 +21,16 @@ struct OutboxRange {
   SequenceNumber end{};           // The sequence number of the next appended message.
 };
 
-/// One message in this many has a TimeAnchor, so each flash page has one.
+/// One message in this many has a TimeAnchor, which bounds the search for one. So has the first
+/// message of each flash page, because eviction takes the earlier ones.
 inline constexpr std::uint32_t kTimeAnchorInterval = 16;
 
 struct SendTime {
   /// See truncate_send_time().
   std::uint16_t low_bits = 0;
   std::optional<TimeAnchor> anchor;
+  /// The store omits `anchor` unless the message is the first of its page.
+  bool is_anchor_optional = false;
 };
 
 struct OutboxMessage {

@@ -29,9 +29,9 @@ tl::expected<MessageId, SendError> Outbox::append_message(MessageKind kind, Byte
     const StreamId next{to_underlying(stream_) + 1};
     start_stream(is_same_series(next, stream_) ? next : generate_series(context_));
   }
-  SendTime time{truncate_send_time(now)};
-  if (clock_origin_ != stored_origin_ || to_underlying(get_range().end) % kTimeAnchorInterval == 0)
-    time.anchor = {now, clock_origin_};
+  const SendTime time{
+      truncate_send_time(now), TimeAnchor{now, clock_origin_},
+      clock_origin_ == stored_origin_ && to_underlying(get_range().end) % kTimeAnchorInterval != 0};
   const auto id = store_.append_outbox(stream_, kind, payload, time);
   if (id) {
     if (std::exchange(last_append_time_, now) != now) fresh_begin_ = id->sequence;
@@ -261,8 +261,8 @@ std::optional<TimeAnchor> Outbox::expand_message_time(MessageId id) const {
     const bool has_origin = offset && offset->origin != PumpTime{};
     if (sequence > id.sequence && (!is_in_stream || has_origin)) break;
     if (!is_in_stream) continue;
-    const auto& [low_bits, anchor] = *message->send_time;
-    time = expand_send_time(low_bits, time);
+    const std::optional<TimeAnchor>& anchor = message->send_time->anchor;
+    time = expand_send_time(message->send_time->low_bits, time);
     if (sequence == id.sequence) message_time = time;
     if (anchor) offset = {anchor->uptime - time, anchor->origin};
   }

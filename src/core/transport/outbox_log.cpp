@@ -130,7 +130,11 @@ std::uint8_t OutboxLog::get_queued_percent() const {
 tl::expected<MessageId, SendError> OutboxLog::append_message(StreamId stream, MessageKind kind,
                                                              ByteView payload, SendTime send_time) {
   const MessageId id{stream, range_.end};
-  Record record = encode_message(id, kind, payload, send_time);
+  Record record = encode_message(id, kind, payload, {send_time.low_bits});
+  const std::uint32_t page =
+      get_page(get_append_position(log_.get_end(), record.payload.size() + kCommitMarkerBytes));
+  if (!send_time.is_anchor_optional || page != last_message_page_)
+    record = encode_message(id, kind, payload, send_time);
   if (!has_unreserved_space(record.payload.size() + kCommitMarkerBytes))
     return tl::unexpected(SendError::kOutboxFull);
   const auto position = append_record(record, to_underlying(id.sequence));
@@ -235,6 +239,7 @@ void OutboxLog::index_record(const Record& record) {
   for (; last_indexed_page_ < get_page(record.position); ++last_indexed_page_) update_summary();
   if (const auto message = decode_message(record)) {
     range_.end = message->id.sequence + 1;
+    last_message_page_ = get_page(record.position);
     if (read_marker_state(record, message->id.sequence) != MessageState::kQueued)
       range_.first_queued = range_.end;
   } else if (record.type == RecordType::kOutboxCompletion) {

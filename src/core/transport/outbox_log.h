@@ -69,6 +69,7 @@ class OutboxLog {
   /// Indexed by page sequence number, modulo the size. Valid up to last_indexed_page_.
   std::array<PageSummary, kOutboxRegion.page_count> summaries_;
   std::uint32_t last_indexed_page_;
+  std::uint32_t last_message_page_ = UINT32_MAX;
   /// Just after the message of the last completion record.
   SequenceNumber completion_end_{};
   /// The position of the newest SpilledLedger, or 0.

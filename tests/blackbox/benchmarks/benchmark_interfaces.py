@@ -121,7 +121,7 @@ def fill_database(farm, station):
                                   FROM numbers GROUP BY 2;
         INSERT INTO ranges SELECT id, (1 + sequence / {stream_length}) << 12, sequence,
                                   min(sequence + {stream_length}, {reading_count}), 0, 0, time_ms,
-                                  time_ms + {(stream_length - 1) * interval_ms}, 0, NULL
+                                  time_ms + {(stream_length - 1) * interval_ms}, 0, NULL, NULL, NULL
                            FROM numbers WHERE sequence % {stream_length} = 0;
         INSERT INTO controllers SELECT id, (SELECT state FROM controllers)
                                 FROM numbers LIMIT {count};

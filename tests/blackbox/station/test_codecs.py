@@ -92,7 +92,7 @@ def test_chart_shows_values_watering_and_gaps(browser, station, run_on_node, wid
     gap_ms = round(time.time() - 7200) * 1000
     station.execute_sql("station.db", f"""INSERT INTO ranges VALUES (
         {RELAY}, 4096, 1, 9, {MISSING_STATE}, {PUMP}, {gap_ms}, {gap_ms + 3600_000}, {gap_ms},
-        NULL)""")
+        NULL, NULL, NULL)""")
     browser.emulate_phone(width, 800)
     open_console(browser, station)
     browser.click_element("#show-values-dialog")

@@ -94,6 +94,26 @@ def test_copy_from_an_unset_clock_is_the_last_choice(create_backup, run_export):
     assert row[8].startswith("2026-01-01")
 
 
+def test_copy_from_an_unset_clock_is_in_no_period_if_another_is_dated(create_backup, run_export):
+    unset = create_backup("unset", [(1, -20_000, None), (2, -20_000, None), (3, -20_000, None)])
+    dated = create_backup("set", [(1, 1, 1), (2, 9, 9)])
+    assert sorted(list_texts(run_export("-d", unset, dated, "--to=2026-01-05"))) == ["1", "3"]
+    assert list_texts(run_export("-d", unset, dated, "--from=2026-01-05")) == ["2"]
+
+
+def test_copy_from_a_slow_clock_is_in_one_period(create_backup, run_export):
+    slow = create_backup("slow", [(1, -21, -21)])
+    with closing(sqlite3.connect(slow / "station.db")) as database, database:
+        database.execute(
+            f"""INSERT INTO ranges (source, stream, first_sequence, end_sequence, state, holder,
+                                    first_sent_ms, last_sent_ms, detected_at_ms)
+                VALUES ({RELAY}, 1, 1, 2, 0, {PUMP}, 0, 0, 0)"""
+        )
+    dated = create_backup("set", [(1, 9, 9), (2, 9, 9)])
+    assert list_texts(run_export("-d", slow, dated, "--to=2026-01-05")) == ["1"]
+    assert list_texts(run_export("-d", slow, dated, "--from=2026-01-05")) == ["2"]
+
+
 def test_merge_spans_several_batches(create_backup, run_export):
     directories = [
         create_backup(f"step {step}", [(index, index, index) for index in range(0, 2500, step)])

@@ -114,6 +114,7 @@ class TestNode final : public Clock, private Observer {
 
   tl::expected<MessageId, SendError> send_message() {
     const MessageNumber number = next_number_++;
+    send_times.push_back(environment_.now);
     const auto id = transport->send_message(kPeerId, make_payload(number));
     failed_write_count += !id && id.error() != SendError::kOutboxFull;
     if (id) {
@@ -196,6 +197,8 @@ class TestNode final : public Clock, private Observer {
 
   // Kept across restarts.
   std::map<MessageId, MessageNumber> accepted;
+  /// On the environment's clock, by MessageNumber.
+  std::vector<Instant> send_times;
   std::set<MessageNumber> acknowledged;
   std::set<MessageNumber> unordered;
   std::set<MessageNumber> failed;

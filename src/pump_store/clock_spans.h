@@ -1,0 +1,50 @@
+// Records what the wall clock has shown during the pump's commits, so that a reader can tell a step
+// of the clock from the passage of time. Unlike a ClockRun, a span needs no message.
+#pragma once
+
+#include <vector>
+
+#include "pump_store/inbox_query.h"
+
+namespace fieldmesh {
+
+/// False if the last span already ends close enough to `now`.
+bool is_clock_span_due(const Database& database, WallTime now);
+/// Extends the last span to `now`, or starts one after a step of the clock or a boot of the host.
+void record_clock_span(Database& database, WallTime now);
+
+/// Returns when the first span began: the database's first start, or its upgrade.
+std::optional<WallTime> find_first_start_time(const Database& database);
+
+/// See PumpStore::find_steady_clock_begin().
+WallTime find_steady_clock_begin(const Database& database, WallTime now);
+
+/// The steps of the wall clock within each boot of the host.
+class ClockSteps {
+ public:
+  explicit ClockSteps(const Database& database);
+
+  /// Returns the sum of the steps since the clock read `time`, until that boot ended. After a step
+  /// back the clock reads some times twice. The result is then for the last reading if `is_latest`,
+  /// and otherwise the largest.
+  WallTime::duration sum_steps_since(WallTime time, bool is_latest) const;
+
+ private:
+  /// Newest first: the times of each span, and the sum of the steps after it.
+  std::vector<std::pair<TimeRange, WallTime::duration>> spans_;
+};
+
+/// The times that the wall clock has shown in the last `duration`. Only the host's uptime proves
+/// that time has passed: a step of the clock ages nothing, and nor does a period without power.
+class RecentTimes {
+ public:
+  RecentTimes(const Database& database, WallTime now, WallTime::duration duration);
+
+  bool contains_time(WallTime time) const;
+  WallTime get_earliest_time() const;
+
+ private:
+  std::vector<TimeRange> periods_;
+};
+
+}  // namespace fieldmesh
