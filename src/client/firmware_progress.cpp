@@ -36,7 +36,9 @@ Json sum_firmware_counts(const Json& pumps) {
   Json unknown_pump_ids = Json::array();
   for (const Json& pump : pumps) {
     const Json& firmware = pump.at("firmware");
-    if (firmware.is_null() || firmware.at("serial") != serial) {
+    // The controllers in the last status of any other pump may have moved or advanced since.
+    const bool is_current = pump.at("state") == "reachable" && pump.at("has_current_key") == true;
+    if (!is_current || firmware.is_null() || firmware.at("serial") != serial) {
       unknown_pump_ids.push_back(pump.at("id"));
       continue;
     }

@@ -11,8 +11,8 @@ namespace fieldmesh::client {
 Json encode_firmware_report(const FirmwareReport& report);
 /// Returns `serial` and the nonzero `counts`, or null without an image.
 Json encode_firmware_counts(const FirmwareCounts& firmware);
-/// Adds up the `firmware` of those `pumps` that have the newest image, and lists the others in
-/// `unknown_pumps`. Returns null if none has an image.
+/// Adds up the `firmware` of those `pumps` that are reachable, and have the current key and the
+/// newest image. Lists the others in `unknown_pumps`. Returns null if none has an image.
 Json sum_firmware_counts(const Json& pumps);
 
 /// Returns `controller_count`, `counts`, `straggler_count` and the first `stragglers`. A controller

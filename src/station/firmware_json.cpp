@@ -12,7 +12,9 @@ Json query_firmware_progress(PumpClient& pump, const SqlitePumpStore& store,
   if (!image.is_null()) {
     const ControllerTable table = load_controller_table(pump, store, sites);
     for (const auto& [id, entry] : table.entries) {
-      if (entry.state == ControllerState::kRevoked || entry.is_stored_spare) continue;
+      // A controller reports a change of its image only to its own pump, not to a standby.
+      if (entry.state == ControllerState::kRevoked || entry.is_stored_spare || entry.is_on_standby)
+        continue;
       reports[id] = entry.diagnostics ? entry.diagnostics->report.firmware : FirmwareReport{};
     }
   }
