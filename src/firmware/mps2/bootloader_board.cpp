@@ -1,5 +1,7 @@
 // The bootloader on QEMU's mps2-an386. docs/porting.md describes how to run it.
 
+#include <cstring>
+
 #include "core/update/bootloader.h"
 #include "firmware/boot_crypto.h"
 #include "firmware/mps2/devices.h"
@@ -21,7 +23,20 @@ class BootPrinter final : public BootObserver {
   }
 };
 
+/// A file that was signed by mistake could enter the bootloader itself, which no trial would undo.
+bool has_valid_entry_point(const UpdateManifest& manifest) {
+  std::array<std::uint32_t, 2> vectors{};
+  std::memcpy(vectors.data(), kProgramMemory.get_bytes().data(), sizeof(vectors));
+  return vectors[1] - kProgramMemory.address < manifest.content_bytes;
+}
+
 }  // namespace
+
+// The bootloader's vector table stays active, so this also ends a trial boot that faults.
+void report_fault() {
+  print_line("processor_fault");
+  request_reset();
+}
 
 int run_program() {
   const std::optional<Identity> identity = load_identity();
@@ -43,6 +58,7 @@ int run_program() {
   }
   print_line("bootloader", image->is_on_trial ? "try" : "start", image->manifest.serial);
   if (image->is_on_trial) start_watchdog(std::chrono::seconds{image->manifest.trial_seconds});
+  if (!has_valid_entry_point(image->manifest)) report_fault();
   start_image(kProgramMemory.address);
 }
 

@@ -23,6 +23,13 @@ handle_reset:
         isb
         b start_program
 
+// The stack pointer may be the cause, and a second fault would lock the processor up.
+        .thumb_func
+handle_fault:
+        ldr r0, =stack_end
+        mov sp, r0
+        b report_fault
+
         .thumb_func
 request_reset:
         dsb

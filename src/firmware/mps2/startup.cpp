@@ -22,7 +22,7 @@ extern "C" [[noreturn]] void start_program() {
   exit_emulator(run_program());
 }
 
-extern "C" [[noreturn]] void handle_fault() {
+[[gnu::weak]] void report_fault() {
   print_line("error: processor fault or failed assertion");
   exit_emulator(1);
 }

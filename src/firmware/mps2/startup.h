@@ -4,6 +4,8 @@
 namespace fieldmesh::mps2 {
 
 extern "C" [[noreturn]] void request_reset();
+/// Follows a processor fault or a failed assertion. Unless the image defines it, QEMU exits.
+extern "C" [[noreturn]] void report_fault();
 
 /// Each image defines it. It runs after the static constructors, and returns QEMU's exit status.
 int run_program();

@@ -9,6 +9,7 @@ from firmware.test_firmware_node import wait_for_reading
 from support.emulated_board import FIRMWARE_DIRECTORY, UPDATE_OFFSET, EmulatedController
 from support.local_mesh import LEAF, PUMP, RELAY, wait_until
 from support.update_files import (
+    PAGE_BYTES,
     UpdateSigner,
     build_requested_slot,
     get_firmware_status,
@@ -20,6 +21,10 @@ FACTORY_SERIAL = 10
 READINGS = [b"first", b"second"]
 # A vector table, and an endless loop.
 HANGING_CODE = struct.pack("<IIH", 0x20008000, 0x21100009, 0xE7FE)
+FAULTING_CODE = {
+    "undefined_instruction_without_a_stack": struct.pack("<IIH", 0x1FFFFF00, 0x21100009, 0xDE00),
+    "elf_header": b"\x7fELF\x01\x01\x01".ljust(52, b"\0"),
+}
 
 
 def read_code(name):
@@ -141,3 +146,14 @@ def test_node_that_was_off_follows_the_mesh_to_another_protocol(local_mesh, sign
     assert not [event for event in old_events if event.startswith(("frame_accepted", "route up"))]
     board.wait_for_event("image_confirmed")
     assert wait_for_reading(local_mesh, READINGS[-1]) == READINGS
+
+
+@pytest.mark.parametrize("code", FAULTING_CODE.values(), ids=FAULTING_CODE)
+def test_image_that_faults_is_reverted(local_mesh, signer, code):
+    board = create_board(local_mesh, signer, RELAY, has_backup=True)
+    image = signer.sign_image(code, "mps2", "--serial", 11)
+    board.write_flash(UPDATE_OFFSET + 120 * PAGE_BYTES, build_requested_slot(image))
+    board.power_on()
+    board.wait_for_event(f"bootloader start {FACTORY_SERIAL}")
+    assert len(board.read_events("processor_fault")) == 3
+    assert board.read_events("bootloader refuse") == ["bootloader refuse 11"]
