@@ -12,13 +12,13 @@
 namespace fieldmesh {
 namespace {
 
-/// A serial counts the seconds from this time, so that no backup of the authority repeats one.
-constexpr std::chrono::sys_seconds kSerialOrigin =
-    std::chrono::sys_days{std::chrono::year{2025} / 1 / 1};
+/// A serial ahead of the clock supersedes every default serial until then.
+constexpr std::int64_t kMaxSerialLeadSeconds = 86'400;
 
 struct FirmwareSigningOptions {
   AuthorityOptions authority;
   std::optional<std::uint32_t> serial;
+  bool allows_future_serial = false;
   std::string output_file;
 };
 
@@ -38,14 +38,23 @@ struct ActivateOptions : FirmwareSigningOptions {
 };
 
 /// The caller holds the authority's lock, so the wait gives the next command a higher serial.
-Result<std::uint32_t> take_update_serial() {
-  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  const std::int64_t serial = (now - kSerialOrigin).count();
-  if (serial < 1 || serial > UINT32_MAX)
+Result<std::uint32_t> take_update_serial(const FirmwareSigningOptions& options) {
+  const std::int64_t clock_serial = get_clock_serial();
+  if (options.serial) {
+    const std::int64_t limit =
+        clock_serial == 0 ? kMaxSerialStep : clock_serial + kMaxSerialLeadSeconds;
+    if (*options.serial <= limit || options.allows_future_serial) return *options.serial;
+    return make_input_error(
+        "--serial is {}, but the limit by this machine's clock is {}, because the nodes would "
+        "refuse later files; if they already have such a serial, add --allow-future-serial",
+        *options.serial, limit);
+  }
+  if (clock_serial < 1 || clock_serial > UINT32_MAX)
     return make_input_error(
         "the serial follows from this machine's clock, which is wrong; set it, or pass --serial");
-  std::this_thread::sleep_until(now + 1s);
-  return static_cast<std::uint32_t>(serial);
+  std::this_thread::sleep_until(
+      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) + 1s);
+  return static_cast<std::uint32_t>(clock_serial);
 }
 
 Result<> write_signed_update(const FirmwareSigningOptions& options, AuthorityStore& store,
@@ -54,7 +63,7 @@ Result<> write_signed_update(const FirmwareSigningOptions& options, AuthoritySto
   FIELDMESH_TRY(check_order_file(options.output_file));
   FIELDMESH_TRY_ASSIGN(const Authority authority,
                        options.authority.unlock_state(store.get_state()));
-  FIELDMESH_TRY_ASSIGN(manifest.serial, options.serial ? *options.serial : take_update_serial());
+  FIELDMESH_TRY_ASSIGN(manifest.serial, take_update_serial(options));
   FIELDMESH_TRY(write_file_atomically(
       options.output_file, encode_update_file(authority.sign_update(manifest, std::move(content))),
       {.overwrite = false}));
@@ -174,6 +183,8 @@ void add_signing_options(CLI::App& command, FirmwareSigningOptions& options) {
                   "Higher than any earlier one (default: the seconds since 2025)")
       ->transform(strip_leading_zeros)
       ->check(CLI::Range(1U, UINT32_MAX));
+  command.add_flag("--allow-future-serial", options.allows_future_serial,
+                   "Accept a --serial that is more than a day ahead of the clock");
   options.authority.add_options(command);
 }
 

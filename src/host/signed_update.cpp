@@ -13,6 +13,12 @@ constexpr std::string_view kUpdateFileMagic = "fieldmesh update\n";
 
 }  // namespace
 
+std::int64_t get_clock_serial() {
+  using namespace std::chrono;
+  const seconds age = floor<seconds>(system_clock::now()) - sys_days{year{2025} / 1 / 1};
+  return std::max<std::int64_t>(age.count(), 0);
+}
+
 std::vector<UpdateChunk> split_content(ByteView content, std::uint32_t serial,
                                        ChunkHash& first_hash) {
   std::vector<UpdateChunk> chunks(count_chunks(content.size()));

@@ -15,6 +15,13 @@ struct SignedUpdate {
   ByteVector content;
 };
 
+/// The most that a serial may exceed every earlier one and the clock, which may be unset: 17 years.
+/// So no file uses up the serials.
+inline constexpr std::int64_t kMaxSerialStep = std::int64_t{1} << 29U;
+
+/// Returns the seconds since 2025, which no backup of the authority repeats, or 0 before that.
+std::int64_t get_clock_serial();
+
 /// Returns the chunks of `content` under `serial`, and sets `first_hash`.
 std::vector<UpdateChunk> split_content(ByteView content, std::uint32_t serial,
                                        ChunkHash& first_hash);
