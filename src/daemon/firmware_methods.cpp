@@ -7,14 +7,14 @@
 namespace fieldmesh::daemon {
 namespace {
 
-Json describe_slot(const UpdateSlot& slot) {
-  const auto manifest = slot.read_manifest();
+Json describe_update(const UpdateStore& store, UpdateKind kind) {
+  const auto manifest = store.read_manifest(kind);
   if (!manifest) return nullptr;
-  Json json{
-      {"serial", manifest->serial},
-      {"size_bytes", manifest->content_bytes},
-      {"stored_bytes", std::min<std::size_t>(slot.get_stored_chunk_count() * kChunkContentBytes,
-                                             manifest->content_bytes)}};
+  Json json{{"serial", manifest->serial},
+            {"size_bytes", manifest->content_bytes},
+            {"stored_bytes",
+             std::min<std::size_t>(store.get_progress()[kind].chunk_count * kChunkContentBytes,
+                                   manifest->content_bytes)}};
   if (manifest->kind == UpdateKind::kImage) {
     json["board"] = format_update_name(manifest->board);
     json["version"] = format_update_name(manifest->version);
@@ -22,9 +22,10 @@ Json describe_slot(const UpdateSlot& slot) {
   return json;
 }
 
-void throw_on_update_error(NodeHost& host, const UpdateResult& result, const UpdateSlot& slot,
+void throw_on_update_error(NodeHost& host, const UpdateResult& result,
                            const UpdateManifest& manifest) {
   if (result) return;
+  const Revision newest = host.get_updater().get_store().get_progress()[manifest.kind].revision;
   switch (result.error()) {
     case UpdateError::kNotAuthentic:
       throw RequestFailure("bad_signature",
@@ -33,7 +34,7 @@ void throw_on_update_error(NodeHost& host, const UpdateResult& result, const Upd
       throw RequestFailure(client::kSuperseded,
                            fmt::format("the file has serial {}, but the node has {}; use a later "
                                        "file, or sign again with a higher --serial",
-                                       manifest.serial, get_serial(slot.get_revision())));
+                                       manifest.serial, get_serial(newest)));
     case UpdateError::kTooLarge:
       throw RequestFailure(kLimitExceeded, fmt::format("the content has {} bytes; the limit is {}",
                                                        manifest.content_bytes,
@@ -41,6 +42,24 @@ void throw_on_update_error(NodeHost& host, const UpdateResult& result, const Upd
     default:
       throw RequestFailure(kStorageFailure, host.get_update_file().get_error());
   }
+}
+
+/// Applies the rules for new files, which a node does not apply to what its neighbours have.
+UpdateResult submit_new_manifest(Updater& updater, const UpdateManifest& manifest) {
+  const Revision newest = updater.get_store().get_progress()[manifest.kind].revision;
+  // A report names only the serial, so a pump could not tell two such images apart.
+  if (manifest.serial == get_serial(newest) && manifest.get_revision() != newest)
+    return tl::unexpected(UpdateError::kOutdated);
+  const std::int64_t limit =
+      std::max<std::int64_t>(get_serial(newest), get_clock_serial()) + kMaxSerialStep;
+  if (manifest.serial > limit) {
+    throw RequestFailure(
+        kLimitExceeded,
+        fmt::format("the file has serial {}, but the limit by this node's clock and files is {}; "
+                    "check the clocks, or sign again with a lower --serial",
+                    manifest.serial, limit));
+  }
+  return updater.submit_manifest(manifest);
 }
 
 }  // namespace
@@ -53,8 +72,8 @@ Json get_firmware_status(NodeHost& host, const Request& request) {
   const auto stored_at = host.get_image_stored_time();
   return {{"state", get_image_state_name(updater.get_report().state)},
           {"board", board.empty() ? Json() : Json(board)},
-          {"image", describe_slot(store.get_slot(UpdateKind::kImage))},
-          {"activation", describe_slot(store.get_slot(UpdateKind::kActivation))},
+          {"image", describe_update(store, UpdateKind::kImage)},
+          {"activation", describe_update(store, UpdateKind::kActivation)},
           {"stored_time_us", stored_at ? Json(client::to_microseconds(*stored_at)) : Json()}};
 }
 
@@ -82,13 +101,15 @@ Json stage_firmware(NodeHost& host, Request& request) {
   }
 
   Updater& updater = host.get_updater();
-  const auto get_slot = [&]() -> const UpdateSlot& {
-    return updater.get_store().get_slot(manifest->kind);
-  };
-  const auto stored = get_slot().read_manifest();
+  const UpdateStore& store = updater.get_store();
+  const auto get_slot = [&]() -> const UpdateSlot& { return store.get_slot(manifest->kind); };
+  // The reply confirms the chunks that the slot already has.
+  if (first_index == 0) updater.verify_slots();
+  const auto stored = store.read_manifest(manifest->kind);
   UpdateResult result;
-  if (!stored || encode_manifest(*stored) != encode_manifest(*manifest))
-    result = updater.submit_manifest(*manifest);
+  if (!stored || encode_manifest(*stored) != encode_manifest(*manifest) ||
+      store.has_unstored_manifest(manifest->kind))
+    result = submit_new_manifest(updater, *manifest);
   Reader reader(chunks);
   for (std::size_t index = first_index; result && reader.get_remaining_size() != 0; ++index) {
     const ChunkMessage message{manifest->kind, static_cast<std::uint16_t>(index),
@@ -97,7 +118,7 @@ Json stage_firmware(NodeHost& host, Request& request) {
       result = updater.submit_chunk(message);
   }
   host.schedule_poll();
-  throw_on_update_error(host, result, get_slot(), *manifest);
+  throw_on_update_error(host, result, *manifest);
   return {{"next_chunk", get_slot().get_stored_chunk_count()}};
 }
 

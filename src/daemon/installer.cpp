@@ -1,11 +1,9 @@
 #include "daemon/installer.h"
 
-#include <spawn.h>
 #include <spdlog/spdlog.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
 #include <csignal>
+#include <cstring>
 
 #include "host/file.h"
 #include "host/signed_update.h"
@@ -13,100 +11,149 @@
 namespace fieldmesh::daemon {
 namespace {
 
+using Mark = UpdateSlot::Mark;
+using Outcome = InstallerRecord::Outcome;
+
 constexpr auto kInstallerPollInterval = 100ms;
+constexpr auto kInstallerRetryInterval = 10s;
+/// An image may itself be what ends each run, as by a reboot.
+constexpr std::uint32_t kMaxInstallerStartCount = 3;
+constexpr UpdateName kDaemonVersion = to_update_name(FIELDMESH_VERSION);
 
-void record_installation(Updater& updater, bool is_installed) {
-  if (!updater.mark_image(is_installed ? UpdateSlot::Mark::kInstalled : UpdateSlot::Mark::kFailed))
-    spdlog::warn("cannot record the installer's result");
+/// A shutdown or a lack of memory sends these.
+bool is_stop_signal(int number) {
+  return number == SIGTERM || number == SIGKILL || number == SIGINT || number == SIGHUP;
 }
 
-}  // namespace
-
-Installer::Installer(asio::io_context& io_context, std::filesystem::path program,
-                     std::filesystem::path image_path, std::function<void()> on_change)
-    : program_(std::move(program)),
-      image_path_(std::move(image_path)),
-      on_change_(std::move(on_change)),
-      timer_(io_context) {}
-
-void Installer::resolve_interrupted_run(Updater& updater) {
-  using enum UpdateSlot::Mark;
-  const UpdateSlot& slot = updater.get_store().get_slot(UpdateKind::kImage);
-  const auto manifest = slot.read_manifest();
-  if (!manifest || !slot.has_mark(kRequested) || slot.has_mark(kInstalled) ||
-      slot.has_mark(kFailed))
-    return;
-  record_installation(updater, format_update_name(manifest->version) == FIELDMESH_VERSION);
+/// Returns nullopt if the run proves nothing about the image with `version`.
+std::optional<Mark> judge_run(const InstallerRecord& record, const UpdateName& version) {
+  if (record.outcome == Outcome::kSucceeded) return Mark::kInstalled;
+  if (record.outcome == Outcome::kExited || record.outcome == Outcome::kTimedOut ||
+      (record.outcome == Outcome::kSignalled && !is_stop_signal(record.detail)))
+    return Mark::kFailed;
+  if (version == kDaemonVersion && version != record.daemon_version) return Mark::kInstalled;
+  if (record.start_count >= kMaxInstallerStartCount) return Mark::kFailed;
+  return std::nullopt;
 }
 
-void Installer::start_program(Updater& updater) {
-  const UpdateSlot& slot = updater.get_store().get_slot(UpdateKind::kImage);
-  const auto manifest = slot.read_manifest();
-  if (!updater.mark_image(UpdateSlot::Mark::kRequested) || !manifest) return;
-  const std::string version = format_update_name(manifest->version);
-  const Result<> result =
-      write_image(slot, *manifest).and_then([&] { return spawn_program(version); });
-  if (!result) {
-    spdlog::error("cannot install version {}: {}", version, result.error().message);
-    return record_installation(updater, false);
+void log_outcome(const InstallerRecord& record) {
+  switch (record.outcome) {
+    case Outcome::kSucceeded:
+      return spdlog::info("the installer has succeeded");
+    case Outcome::kExited:
+      return spdlog::error("the installer has exited with status {}", record.detail);
+    case Outcome::kSignalled:
+      return spdlog::error("signal {} has ended the installer", record.detail);
+    case Outcome::kTimedOut:
+      return spdlog::error("the installer has exceeded --installer-timeout, and was killed");
+    case Outcome::kNotStarted:
+      return spdlog::error("cannot run the installer: {}", std::strerror(record.detail));
+    default:
+      return spdlog::warn("the installer was interrupted");
   }
-  spdlog::info("installing version {} with {}", version, program_.native());
-  poll_program(updater, manifest->get_revision());
 }
 
-Result<> Installer::write_image(const UpdateSlot& slot, const UpdateManifest& manifest) const {
+std::optional<std::string> read_image(const UpdateSlot& slot, const UpdateManifest& manifest) {
   std::string image;
   for (std::size_t index = 0; index < manifest.get_chunk_count(); ++index) {
     const auto chunk = slot.read_chunk(index);
-    if (!chunk) return make_failure("chunk {} of the stored image is corrupt", index);
+    if (!chunk) return std::nullopt;
     const ByteView content = get_content(*chunk);
     image.append(content.begin(), content.end());
   }
   image.resize(manifest.content_bytes);
-  return write_file_atomically(image_path_, image, {.mode = kSecretFileMode});
+  return image;
 }
 
-Result<> Installer::spawn_program(const std::string& version) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t all_signals;
-  sigfillset(&all_signals);
-  posix_spawnattr_setsigdefault(&attributes, &all_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGDEF);
-  std::array<std::string, 3> words{program_, std::filesystem::absolute(image_path_), version};
-  const std::array<char*, 4> arguments{words[0].data(), words[1].data(), words[2].data(), nullptr};
-  pid_t process_id = 0;
-  errno = posix_spawn(&process_id, arguments[0], &actions, &attributes, arguments.data(), environ);
-  Result<> result =
-      errno == 0 ? Result<>{} : make_failure("cannot run {}: {}", words[0], describe_errno());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (result) process_id_ = process_id;
-  return result;
+}  // namespace
+
+Installer::Installer(asio::io_context& io_context, std::filesystem::path image_path,
+                     std::function<void()> on_timer)
+    : image_path_(std::move(image_path)),
+      record_path_(image_path_.native() + ".run"),
+      on_timer_(std::move(on_timer)),
+      timer_(io_context) {}
+
+void Installer::set_program(std::filesystem::path program, std::chrono::seconds timeout) {
+  program_ = std::move(program);
+  timeout_ = timeout;
 }
 
-void Installer::poll_program(Updater& updater, Revision revision) {
-  timer_.expires_after(kInstallerPollInterval);
-  timer_.async_wait([this, &updater, revision](std::error_code error) {
-    if (error) return;
-    int status = -1;
-    if (waitpid(process_id_, &status, WNOHANG) == 0) return poll_program(updater, revision);
-    process_id_ = 0;
-    if (status == 0) {
-      spdlog::info("the installer has succeeded");
-    } else if (WIFEXITED(status)) {
-      spdlog::error("the installer has exited with status {}", WEXITSTATUS(status));
-    } else {
-      spdlog::error("signal {} has ended the installer", WTERMSIG(status));
-    }
+void Installer::run_step(Updater& updater, bool is_due) {
+  if (is_paused_) return;
+  storage_error_.reset();
+  if (!is_run_unresolved_ && !is_due) return;
+  if (is_installer_running(record_path_)) return pause_steps(kInstallerPollInterval);
+  const bool has_run_ended = supervisor_id_ != 0;
+  if (has_run_ended) finish_installer_run(std::exchange(supervisor_id_, 0));
+
+  std::optional<InstallerRecord> record = read_installer_record(record_path_);
+  if (record && record->revision != updater.get_store().get_slot(UpdateKind::kImage).get_revision())
+    record.reset();
+  if (!resolve_run(updater, record)) return pause_steps(storage_error_ ? 1s : 0s);
+  if (has_run_ended) return pause_steps(kInstallerRetryInterval);
+  if (!is_due) return;
+  const Result<> result = start_run(updater, record ? record->start_count : 0);
+  if (!result) storage_error_ = result.error().message;
+  // The Updater may have new timers.
+  pause_steps(result ? 0s : kInstallerRetryInterval);
+}
+
+bool Installer::resolve_run(Updater& updater, const std::optional<InstallerRecord>& record) {
+  const UpdateSlot& slot = updater.get_store().get_slot(UpdateKind::kImage);
+  const auto manifest = slot.read_manifest();
+  const bool has_result = slot.has_mark(Mark::kInstalled) || slot.has_mark(Mark::kFailed);
+  if (std::exchange(is_run_unresolved_, false)) {
+    if (record && !has_result) log_outcome(*record);
     std::error_code ignored_error;
     std::filesystem::remove(image_path_, ignored_error);
-    if (updater.get_store().get_slot(UpdateKind::kImage).get_revision() == revision)
-      record_installation(updater, status == 0);
-    on_change_();
+  }
+  if (!manifest) return true;
+  std::optional<Mark> mark;
+  if (record) {
+    mark = judge_run(*record, manifest->version);
+  } else if (slot.has_mark(Mark::kRequested) && !has_result) {
+    // A daemon up to 0.4.0 has started that run, and has kept no record.
+    mark = judge_run({}, manifest->version);
+  }
+  if (!mark || (has_result && !slot.has_mark(*mark))) return true;
+  if (!updater.mark_image(*mark)) {
+    is_run_unresolved_ = true;
+    storage_error_ = "cannot record the installer's result in update.bin";
+  }
+  return false;
+}
+
+Result<> Installer::start_run(Updater& updater, std::uint32_t start_count) {
+  const UpdateSlot& slot = updater.get_store().get_slot(UpdateKind::kImage);
+  const auto manifest = slot.read_manifest();
+  const auto image = manifest ? read_image(slot, *manifest) : std::nullopt;
+  if (!manifest || !image) {
+    spdlog::warn("the stored image is corrupt, and is fetched again");
+    updater.verify_slots();
+    return {};
+  }
+  FIELDMESH_TRY(write_file_atomically(image_path_, *image, {.mode = kSecretFileMode}));
+  is_run_unresolved_ = true;
+  const std::string version = format_update_name(manifest->version);
+  const InstallerRecord record{.revision = manifest->get_revision(),
+                               .daemon_version = kDaemonVersion,
+                               .start_count = start_count};
+  FIELDMESH_TRY_ASSIGN(
+      supervisor_id_,
+      start_installer_run(record_path_, record,
+                          {program_, std::filesystem::absolute(image_path_), version}, timeout_));
+  spdlog::info("installing version {} with {}", version, program_.native());
+  return {};
+}
+
+void Installer::pause_steps(Duration duration) {
+  is_paused_ = true;
+  timer_.expires_after(duration);
+  timer_.async_wait([this](std::error_code error) {
+    if (error) return;
+    is_paused_ = false;
+    on_timer_();
   });
 }
 

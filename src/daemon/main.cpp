@@ -40,7 +40,9 @@ Result<> run_node(const DaemonOptions& options) {
     spdlog::warn("{}", result.error().message);
   FIELDMESH_TRY_ASSIGN(FileFlash flash, FileFlash::open_image(directory.get_flash_path()));
   NodeHost host(io_context, identity, directory, flash, create_radio);
-  if (!options.installer_path.empty()) host.set_installer(options.installer_path, options.board);
+  if (!options.installer_path.empty())
+    host.set_installer(options.installer_path, options.board,
+                       std::chrono::seconds{options.installer_timeout_s});
   const auto create_role = [&](const RoleContext& context) {
     return identity.is_pump()
                ? create_pump_role(context, options.site_list_path, options.max_open_count)

@@ -44,11 +44,13 @@ NodeHost::NodeHost(asio::io_context& io_context, const Identity& identity, DataD
                            }})),
       timer_(io_context),
       poll_timer_(io_context),
-      retry_timer_(io_context) {}
+      retry_timer_(io_context),
+      installer_(io_context, directory.get_image_path(), [this] { run_timers(); }) {}
 
-void NodeHost::set_installer(const std::filesystem::path& program, const UpdateName& board) {
+void NodeHost::set_installer(const std::filesystem::path& program, const UpdateName& board,
+                             std::chrono::seconds timeout) {
   board_ = board;
-  installer_.emplace(io_context_, program, directory_.get_image_path(), [this] { run_timers(); });
+  installer_.set_program(program, timeout);
 }
 
 Result<> NodeHost::start_node(const MeshSettings& settings, const RoleFactory& create_role) {
@@ -56,7 +58,7 @@ Result<> NodeHost::start_node(const MeshSettings& settings, const RoleFactory& c
   const Platform platform{
       clock_, entropy_, crypto_, flash_, *radio_, {&update_file_, board_}, &state_search_};
   FIELDMESH_TRY_ASSIGN(role_, create_role({platform, identity_, settings, recorder_, directory_}));
-  if (Updater* updater = get_node().find_updater()) Installer::resolve_interrupted_run(*updater);
+  if (Updater* updater = get_node().find_updater()) updater->verify_slots();
   // A failing disk must not keep the node out of a key rotation, so run_timers() retries it.
   if (auto result = directory_.record_boot({boot_id_, get_node().get_status().last_inbox_cursor});
       !result) {
@@ -84,8 +86,8 @@ void NodeHost::restate_revocations() {
 
 void NodeHost::run_timers() {
   schedule_timer(get_node().run_timers());
-  if (installer_ && !installer_->is_running() && role_->is_installation_due())
-    installer_->start_program(get_updater());
+  if (Updater* updater = get_node().find_updater())
+    installer_.run_step(*updater, role_->is_installation_due());
   role_->archive_inbox();
   retry_flash_sync();
   update_storage_error();
@@ -159,6 +161,10 @@ void NodeHost::retry_flash_sync() {
 
 void NodeHost::update_storage_error() {
   auto error = flash_.get_error() ? flash_.get_error() : role_->get_storage_error();
+  if (!error) error = installer_.get_storage_error();
+  if (const Updater* updater = get_node().find_updater();
+      !error && updater != nullptr && updater->get_store().has_failed_write())
+    error = update_file_.get_error();
   if (error == storage_error_) return;
   storage_error_ = std::move(error);
   if (storage_error_) {

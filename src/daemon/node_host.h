@@ -24,7 +24,8 @@ class NodeHost {
            FileFlash& flash, const RadioFactory& create_radio);
 
   /// Precedes start_node(). Without it, the node only relays images.
-  void set_installer(const std::filesystem::path& program, const UpdateName& board);
+  void set_installer(const std::filesystem::path& program, const UpdateName& board,
+                     std::chrono::seconds timeout);
   /// Must succeed before any other method is used.
   [[nodiscard]] Result<> start_node(const MeshSettings& settings, const RoleFactory& create_role);
   /// Required after every non-const call of the node.
@@ -81,7 +82,7 @@ class NodeHost {
   bool is_poll_scheduled_ = false;
   std::set<ByteVector> refused_orders_;
   asio::steady_timer retry_timer_;
-  std::optional<Installer> installer_;
+  Installer installer_;
   ChangeHandler change_handler_;
   std::optional<std::string> storage_error_;
   Instant flash_retry_at_{};

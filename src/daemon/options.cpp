@@ -61,6 +61,12 @@ void add_installer_options(CLI::App& app, DaemonOptions& options) {
                      "Run as PROGRAM IMAGE VERSION when an image for this node is activated")
           ->type_name("PROGRAM")
           ->check(CLI::ExistingFile);
+  app.add_option("--installer-timeout", options.installer_timeout_s,
+                 "Kill the installer after this time, which fails the image")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(1, 86'400))
+      ->capture_default_str()
+      ->needs(installer);
   const auto set_board = [&options](const std::string& text) {
     const Result<UpdateName> board = parse_update_name(text, "the name");
     if (!board) throw CLI::ValidationError("--board", board.error().message);

@@ -21,6 +21,7 @@ struct DaemonOptions {
   MeshSettings settings;
   /// Empty if the node installs no images.
   std::filesystem::path installer_path;
+  std::uint32_t installer_timeout_s = 600;
   UpdateName board = to_update_name("fieldmeshd");
   bool is_solar = false;
   std::optional<std::size_t> max_open_count;

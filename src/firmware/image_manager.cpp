@@ -18,7 +18,7 @@ ImageManager::ImageManager(UpdateBoard* board, Crypto& crypto, const RootPublicK
   if (!manifest) return;
   platform_ = {.flash = &board->get_update_flash(),
                .board = board->get_name(),
-               .running_serial = manifest->serial,
+               .running_revision = manifest->get_revision(),
                .is_on_trial = manifest->serial > program.read_confirmed_serial()};
   if (platform_.is_on_trial)
     confirm_at_ = Instant{Duration{1s} * manifest->trial_seconds / kTrialShareDivisor};
@@ -28,8 +28,8 @@ Instant ImageManager::run_timers(ControllerNode& node, Instant now) {
   Updater* updater = node.find_updater();
   if (updater == nullptr || !program_) return kNever;
   if (now >= confirm_at_) {
-    const bool is_confirmed =
-        updater->has_reached_peer() && program_->confirm_serial(platform_.running_serial);
+    const bool is_confirmed = updater->has_reached_peer() &&
+                              program_->confirm_serial(get_serial(platform_.running_revision));
     confirm_at_ = is_confirmed ? kNever : now + kConfirmationRetryInterval;
     if (is_confirmed) {
       board_->stop_trial_timer();

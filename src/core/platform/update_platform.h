@@ -19,13 +19,21 @@ constexpr UpdateName to_update_name(std::string_view text) {
   return name;
 }
 
+/// Orders the manifests of one kind: the serial, and then the start of the first hash, which
+/// decides between two manifests that copies of one authority have signed. 0 means none.
+enum class Revision : std::uint64_t {};
+
+constexpr std::uint32_t get_serial(Revision revision) {
+  return static_cast<std::uint32_t>(to_underlying(revision) >> 32U);
+}
+
 struct UpdatePlatform {
   /// Has kUpdateFlashPageCount pages. If it is null, the node ignores all updates.
   Flash* flash = nullptr;
   /// The node relays every image, but activates only those for this board.
   UpdateName board{};
-  /// The serial in the running image's manifest, or 0 if it has none.
-  std::uint32_t running_serial = 0;
+  /// Of the image that a bootloader has started, or 0.
+  Revision running_revision{};
   /// The running image has yet to confirm itself.
   bool is_on_trial = false;
 };

@@ -24,9 +24,10 @@ std::optional<BootImage> Bootloader::prepare_image() {
   if (!is_on_trial() && install_requested_image(installed)) installed = load_installed_image();
   if (is_on_trial()) {
     UpdateSlot* slot = find_slot(installed->get_revision());
-    const bool has_failed = slot != nullptr && slot->has_mark(UpdateSlot::Mark::kFailed);
+    const bool has_failed = program_.has_used_all_trial_boots() ||
+                            (slot != nullptr && slot->has_mark(UpdateSlot::Mark::kFailed));
     if (!has_failed && program_.record_trial_boot()) return BootImage{*installed, true};
-    if (slot != nullptr) refuse_image(*slot);
+    if (has_failed && slot != nullptr) refuse_image(*slot);
   }
   if (!installed || is_on_trial()) {
     restore_confirmed_image();
@@ -82,13 +83,15 @@ bool Bootloader::install_requested_image(const std::optional<UpdateManifest>& in
     slot.discard_contents();
     return false;
   }
-  if (!manifest || !is_allowed(*manifest) || !program_.can_confirm_serial() ||
-      (installed && !back_up_image(*installed, is_second_newer ? *first : *second))) {
+  if (!manifest) return false;
+  if (!is_allowed(*manifest) || !program_.can_confirm_serial()) {
     refuse_image(slot);
     return false;
   }
+  // A flash error says nothing about the image, so the next boot tries it again.
+  if (installed && !back_up_image(*installed, is_second_newer ? *first : *second)) return false;
   observer_.on_boot_step(BootStep::kInstall, serial);
-  if (!program_.install_image(*manifest, slot)) refuse_image(slot);
+  static_cast<void>(program_.install_image(*manifest, slot));
   return true;
 }
 

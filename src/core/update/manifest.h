@@ -19,14 +19,6 @@ inline constexpr std::size_t kChunkContentBytes = 208;
 /// The hash of the next chunk, or zeros in the last one, and then the content, padded with zeros.
 using UpdateChunk = Bytes<sizeof(ChunkHash) + kChunkContentBytes>;
 
-/// Orders the manifests of one kind: the serial, and then the start of the first hash, which
-/// decides between two manifests that copies of one authority have signed. 0 means none.
-enum class Revision : std::uint64_t {};
-
-constexpr std::uint32_t get_serial(Revision revision) {
-  return static_cast<std::uint32_t>(to_underlying(revision) >> 32U);
-}
-
 constexpr std::size_t count_chunks(std::size_t content_bytes) {
   return (content_bytes + kChunkContentBytes - 1) / kChunkContentBytes;
 }

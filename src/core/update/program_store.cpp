@@ -59,6 +59,10 @@ bool ProgramStore::record_trial_boot() {
   return false;
 }
 
+bool ProgramStore::has_used_all_trial_boots() const {
+  return has_flash_mark(flash_, kTrialMarkAddress + (kMaxTrialBootCount - 1) * kFlashWordBytes);
+}
+
 std::uint32_t ProgramStore::read_confirmed_serial() const {
   std::uint32_t highest = 0;
   for (std::size_t offset = 0; offset < kFlashPageBytes; offset += sizeof(SerialEntry)) {

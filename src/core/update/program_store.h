@@ -27,6 +27,7 @@ class ProgramStore {
   [[nodiscard]] bool install_image(const UpdateManifest& manifest, const UpdateSlot& slot);
   /// Counts a boot of the installed image. Returns false if it has had kMaxTrialBootCount.
   [[nodiscard]] bool record_trial_boot();
+  bool has_used_all_trial_boots() const;
 
   /// The highest confirmed serial, or 0. No earlier image boots again, and a later one is on trial.
   std::uint32_t read_confirmed_serial() const;

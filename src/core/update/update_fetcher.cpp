@@ -64,8 +64,11 @@ void UpdateFetcher::handle_status(PeerIndex peer, const UpdateStatus& status) {
 bool UpdateFetcher::handle_manifest(PeerIndex peer, const UpdateManifest& manifest) {
   // One request pays for one signature check.
   if (peer != source_ || !std::exchange(is_manifest_expected_, false)) return false;
-  if (const UpdateResult result = store_.add_manifest(manifest); !result) {
-    if (result.error() == UpdateError::kNotAuthentic) environment_.count_drop(DropReason::kBadTag);
+  const Revision previous = store_.get_progress()[manifest.kind].revision;
+  if (store_.add_manifest(manifest) == tl::unexpected(UpdateError::kNotAuthentic))
+    environment_.count_drop(DropReason::kBadTag);
+  // A manifest that the flash has refused counts too.
+  if (store_.get_progress()[manifest.kind].revision <= previous) {
     drop_source();
     return false;
   }
@@ -110,8 +113,7 @@ void UpdateFetcher::step_erase() {
   for (int step = 0; needs_erase_ && step < kEraseStepsPerCall; ++step) {
     UpdateSlot* slot = find_unerased_slot();
     needs_erase_ = slot != nullptr && slot->step_erase();
-    if (slot != nullptr && !needs_erase_)
-      request_at_ = environment_.get_time() + kMaxUpdateRequestInterval;
+    has_erase_failed_ = slot != nullptr && !needs_erase_;
   }
 }
 
@@ -138,7 +140,8 @@ void UpdateFetcher::choose_source() {
 }
 
 void UpdateFetcher::transmit_next(Instant now) {
-  needs_erase_ = find_unerased_slot() != nullptr;
+  // The answer may be a newer manifest, which needs none of these pages.
+  needs_erase_ = !std::exchange(has_erase_failed_, false) && find_unerased_slot() != nullptr;
   if (needs_erase_) return;
   if (source_ && (credit_ < 0 || !peers_.is_usable(*source_))) source_.reset();
   if (!source_) choose_source();

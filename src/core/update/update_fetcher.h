@@ -56,6 +56,7 @@ class UpdateFetcher {
   Instant request_at_ = kNever;
   std::optional<PeerIndex> source_;
   bool needs_erase_ = false;
+  bool has_erase_failed_ = false;
   bool is_manifest_expected_ = false;
   /// Each chunk adds one, and each request takes half a burst. The source's turn ends below zero.
   int credit_ = 0;

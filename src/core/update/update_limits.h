@@ -37,5 +37,12 @@ inline constexpr Duration kFrozenSourceTimeout = 60s;
 inline constexpr Duration kMaxFrozenSourceTimeout = 10min;
 /// A node offers an activation to its neighbours for at least this long before it restarts.
 inline constexpr Duration kActivationDelay = 10s;
+/// After a flash error in the bootloader. Each attempt takes the node off the air, and wears the
+/// flash.
+inline constexpr Duration kBootloaderRetryDelay = 1h;
+/// The longest that an activation waits for a newer file that a peer has named, and may not have.
+inline constexpr Duration kNewerFileTimeout = 10min;
+/// Between two attempts to store a manifest that the flash has refused.
+inline constexpr Duration kManifestRetryInterval = 10s;
 
 }  // namespace fieldmesh

@@ -91,9 +91,16 @@ bool UpdateServer::admit_client(const Answer& answer) {
 
 void UpdateServer::transmit_answer(Answer answer) {
   const UpdateProgress progress = store_.get_progress();
-  const auto kind = progress.find_lead_over(answer.peer_progress);
-  const bool is_busy = kind && (!peers_.may_serve_parts(answer.peer) ||
-                                (kind == UpdateKind::kImage && !admit_client(answer)));
+  auto kind = progress.find_lead_over(answer.peer_progress);
+  // A newer image withdraws the peer's. So no activation overtakes its manifest, and a manifest
+  // that no chunks follow takes no client's turn.
+  const UpdatePosition image = progress[UpdateKind::kImage];
+  const bool is_withdrawal = image.revision > answer.peer_progress[UpdateKind::kImage].revision &&
+                             (kind == UpdateKind::kActivation || image.chunk_count == 0);
+  if (is_withdrawal) kind = UpdateKind::kImage;
+  const bool needs_turn = kind == UpdateKind::kImage && !is_withdrawal;
+  const bool is_busy =
+      kind && (!peers_.may_serve_parts(answer.peer) || (needs_turn && !admit_client(answer)));
   Burst frames;
   if (kind && !is_busy) add_missing_parts(answer, *kind, frames);
   if (frames.empty()) {
@@ -109,8 +116,8 @@ void UpdateServer::add_missing_parts(const Answer& answer, UpdateKind kind, Burs
   const PeerIndex peer = answer.peer;
   const UpdatePosition position = answer.peer_progress[kind];
   UpdateSlot& slot = store_.get_slot(kind);
-  if (position.revision != slot.get_revision()) {
-    const auto manifest = slot.read_manifest();
+  if (position.revision != store_.get_progress()[kind].revision) {
+    const auto manifest = store_.read_manifest(kind);
     if (!manifest) return slot.discard_contents();
     frames.push_back(peers_.seal_message(peer, encode_update_message(*manifest)));
     return;
@@ -120,7 +127,7 @@ void UpdateServer::add_missing_parts(const Answer& answer, UpdateKind kind, Burs
   for (auto index = static_cast<std::uint16_t>(position.chunk_count + answer.sent_chunk_count);
        index < end_index; ++index) {
     const auto chunk = slot.read_chunk(index);
-    if (!chunk) return slot.discard_contents();
+    if (!chunk) return slot.discard_corrupt_chunk(index);
     frames.push_back(
         peers_.seal_message(peer, encode_update_message(ChunkMessage{kind, index, *chunk})));
   }

@@ -42,7 +42,7 @@ class UpdateServer {
   void transmit_offer(Instant now);
   /// Returns false if too many others are fetching the image.
   bool admit_client(const Answer& answer);
-  /// Adds nothing if the slot turns out to be corrupt, which discards it.
+  /// Stops at a corrupt part, which is then fetched again.
   void add_missing_parts(const Answer& answer, UpdateKind kind, Burst& frames);
   void queue_answer(const Answer& answer);
 

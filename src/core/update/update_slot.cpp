@@ -29,8 +29,9 @@ bool has_flash_mark(Flash& flash, std::size_t address) {
 }
 
 bool set_flash_mark(Flash& flash, std::size_t address) {
-  return has_flash_mark(flash, address) ||
-         (flash.write_bytes(address, kZeroWord) && flash.sync_writes());
+  // After a failed sync, the mark is readable but not durable.
+  return (has_flash_mark(flash, address) || flash.write_bytes(address, kZeroWord)) &&
+         flash.sync_writes();
 }
 
 std::optional<UpdateManifest> load_manifest(Flash& flash, std::size_t address, Crypto& crypto,
@@ -107,6 +108,22 @@ void UpdateSlot::discard_contents() {
   chunk_count_ = stored_count_ = prepared_page_count_ = 0;
 }
 
+void UpdateSlot::rewind_to_page_of(std::size_t index) {
+  prepared_page_count_ = static_cast<std::uint16_t>(index / kUpdateChunksPerPage);
+  stored_count_ = static_cast<std::uint16_t>(prepared_page_count_ * kUpdateChunksPerPage);
+}
+
+void UpdateSlot::discard_corrupt_chunk(std::size_t index) {
+  // The corrupt bytes may be its hash, which is in the previous chunk.
+  rewind_to_page_of(index == 0 ? 0 : index - 1);
+}
+
+void UpdateSlot::verify_chunks() {
+  for (std::size_t index = 0; index < stored_count_; ++index) {
+    if (!read_chunk(index)) return discard_corrupt_chunk(index);
+  }
+}
+
 UpdateResult UpdateSlot::start_manifest(const UpdateManifest& manifest) {
   discard_contents();
   if (!erase_page(flash_, region_.first_page) ||
@@ -133,11 +150,11 @@ UpdateResult UpdateSlot::append_chunk(std::size_t index, const UpdateChunk& chun
   if (is_complete() || index != stored_count_) return tl::unexpected(UpdateError::kUnexpected);
   if (hash_chunk(crypto_, get_serial(revision_), index, chunk) != read_expected_hash(index)) {
     // If the stored hash is the corrupt one, no later chunk could match.
-    if (index > 0 && !read_chunk(index - 1)) discard_contents();
+    if (index > 0 && !read_chunk(index - 1)) discard_corrupt_chunk(index - 1);
     return tl::unexpected(UpdateError::kNotAuthentic);
   }
   if (write_next_chunk(chunk)) return {};
-  load_progress();
+  rewind_to_page_of(index);
   return tl::unexpected(UpdateError::kFlashFailed);
 }
 

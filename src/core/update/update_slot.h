@@ -42,7 +42,7 @@ using UpdateResult = tl::expected<void, UpdateError>;
 class UpdateSlot {
  public:
   enum class Mark : std::uint8_t {
-    kRequested,  // The bootloader or installer may install the image.
+    kRequested,  // The bootloader may install the image.
     kFailed,     // It was refused or reverted, and is not tried again.
     kInstalled,  // A daemon's installer has succeeded.
   };
@@ -72,6 +72,11 @@ class UpdateSlot {
   [[nodiscard]] bool copy_content(const UpdateManifest& manifest, Flash& source);
   [[nodiscard]] bool set_mark(Mark mark);
   void discard_contents();
+  /// Has the chunks from about `index` fetched again. It writes nothing, so the marks stay; after a
+  /// restart, the next reader finds what is still corrupt.
+  void discard_corrupt_chunk(std::size_t index);
+  /// Reads every stored chunk, and discards from the first corrupt one.
+  void verify_chunks();
 
   /// True if the next `chunk_count` chunks need a page that is not erased yet.
   bool needs_erase(std::size_t chunk_count) const;
@@ -86,6 +91,7 @@ class UpdateSlot {
   ChunkHash read_expected_hash(std::size_t index) const;
   bool write_next_chunk(const UpdateChunk& chunk);
   void load_progress();
+  void rewind_to_page_of(std::size_t index);
 
   Flash& flash_;
   Crypto& crypto_;

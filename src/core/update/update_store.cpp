@@ -1,5 +1,7 @@
 #include "core/update/update_store.h"
 
+#include <tuple>
+
 #include "core/update/activation.h"
 
 namespace fieldmesh {
@@ -29,52 +31,102 @@ UpdateProgress UpdateStore::get_progress() const {
   UpdateProgress progress;
   for (const UpdateKind kind : kUpdateKinds) {
     const UpdateSlot& slot = get_slot(kind);
-    progress[kind] = {slot.get_revision(),
-                      static_cast<std::uint16_t>(slot.get_stored_chunk_count())};
+    const std::optional<UpdateManifest>& unstored = unstored_[to_underlying(kind)];
+    progress[kind] =
+        unstored ? UpdatePosition{unstored->get_revision()}
+                 : UpdatePosition{slot.get_revision(),
+                                  static_cast<std::uint16_t>(slot.get_stored_chunk_count())};
   }
   return progress;
 }
 
 bool UpdateStore::is_complete() const {
-  return activation_.is_complete() && get_slot(UpdateKind::kImage).is_complete();
+  return std::ranges::all_of(kUpdateKinds, [this](UpdateKind kind) {
+    return has_unstored_manifest(kind) || get_slot(kind).is_complete();
+  });
 }
 
-UpdateSlot& UpdateStore::choose_image_slot() {
-  UpdateSlot& older = images_[1 - get_newest_image_index()];
-  const bool is_running =
-      !older.is_empty() && get_serial(older.get_revision()) == platform_.running_serial;
-  return is_running ? images_[get_newest_image_index()] : older;
+std::optional<UpdateManifest> UpdateStore::read_manifest(UpdateKind kind) const {
+  return has_unstored_manifest(kind) ? unstored_[to_underlying(kind)]
+                                     : get_slot(kind).read_manifest();
+}
+
+bool UpdateStore::has_failed_write() const {
+  return has_unstored_manifest(UpdateKind::kActivation) ||
+         (has_unstored_manifest(UpdateKind::kImage) && !platform_.is_on_trial);
+}
+
+bool UpdateStore::holds_running_image(const UpdateSlot& slot) const {
+  return !slot.is_empty() && slot.get_revision() == platform_.running_revision;
 }
 
 UpdateResult UpdateStore::add_manifest(const UpdateManifest& manifest) {
-  const bool is_image = manifest.kind == UpdateKind::kImage;
   if (!verify_manifest(crypto_, root_key_, manifest))
     return tl::unexpected(UpdateError::kNotAuthentic);
-  if (manifest.get_revision() <= get_slot(manifest.kind).get_revision())
+  const Revision newest = get_progress()[manifest.kind].revision;
+  if (manifest.get_revision() < newest ||
+      (manifest.get_revision() == newest && !has_unstored_manifest(manifest.kind)))
     return tl::unexpected(UpdateError::kOutdated);
   if (manifest.content_bytes > get_max_content_bytes(manifest.kind))
     return tl::unexpected(UpdateError::kTooLarge);
-  if (is_image && platform_.is_on_trial) return tl::unexpected(UpdateError::kOnTrial);
-  return (is_image ? choose_image_slot() : activation_).start_manifest(manifest);
+  return store_manifest(manifest);
+}
+
+void UpdateStore::retry_unstored_manifests() {
+  for (const std::optional<UpdateManifest>& manifest : unstored_) {
+    if (manifest) std::ignore = store_manifest(*manifest);
+  }
+}
+
+UpdateResult UpdateStore::store_manifest(const UpdateManifest& manifest) {
+  const UpdateResult result = manifest.kind == UpdateKind::kImage
+                                  ? store_image_manifest(manifest)
+                                  : activation_.start_manifest(manifest);
+  unstored_[to_underlying(manifest.kind)] = result ? std::nullopt : std::optional{manifest};
+  return result;
+}
+
+UpdateResult UpdateStore::store_image_manifest(const UpdateManifest& manifest) {
+  using enum UpdateSlot::Mark;
+  if (platform_.is_on_trial) return tl::unexpected(UpdateError::kOnTrial);
+  const std::size_t newest_index = get_newest_image_index();
+  const std::size_t index =
+      holds_running_image(images_[1 - newest_index]) ? newest_index : 1 - newest_index;
+  const UpdateResult result = images_[index].start_manifest(manifest);
+  // The superseded image must not start after a restart that finds no readable `manifest`. This
+  // write needs neither an erase nor disk space.
+  UpdateSlot& other = images_[1 - index];
+  const bool has_result = other.has_mark(kInstalled) || other.has_mark(kFailed);
+  if (!holds_running_image(other) && (result || !has_result)) other.discard_contents();
+  return result;
+}
+
+UpdateResult UpdateStore::add_chunk(const ChunkMessage& message) {
+  if (has_unstored_manifest(message.kind)) return tl::unexpected(UpdateError::kFlashFailed);
+  return get_slot(message.kind).append_chunk(message.index, message.chunk);
 }
 
 ImageState UpdateStore::read_image_state(NodeId id, NodeId owner_id) const {
   using enum UpdateSlot::Mark;
-  const UpdateSlot& slot = get_slot(UpdateKind::kImage);
-  const auto manifest = slot.read_manifest();
+  const auto manifest = read_manifest(UpdateKind::kImage);
   if (!manifest) return ImageState::kNone;
   if (manifest->content_bytes == 0) return ImageState::kCancelled;
-  if (manifest->serial == platform_.running_serial || slot.has_mark(kInstalled))
+  if (manifest->get_revision() == platform_.running_revision)
     return platform_.is_on_trial ? ImageState::kTrial : ImageState::kRunning;
+  if (has_unstored_manifest(UpdateKind::kImage)) return ImageState::kFetching;
+  const UpdateSlot& slot = get_slot(UpdateKind::kImage);
+  const bool is_applicable = manifest->board == platform_.board &&
+                             manifest->serial > get_serial(platform_.running_revision);
+  if (slot.has_mark(kInstalled) && platform_.running_revision == Revision{})
+    return ImageState::kRunning;
+  if (slot.has_mark(kFailed) && is_applicable) return ImageState::kFailed;
   if (!slot.is_complete()) return ImageState::kFetching;
-  if (manifest->board != platform_.board || manifest->serial < platform_.running_serial)
-    return ImageState::kNotApplicable;
-  if (slot.has_mark(kFailed)) return ImageState::kFailed;
+  if (!is_applicable) return ImageState::kNotApplicable;
   return is_selected(id, owner_id) ? ImageState::kActivating : ImageState::kStaged;
 }
 
 bool UpdateStore::is_selected(NodeId id, NodeId owner_id) const {
-  if (!activation_.is_complete()) return false;
+  if (has_unstored_manifest(UpdateKind::kActivation) || !activation_.is_complete()) return false;
   // Each chunk is checked against its predecessor, so the scan starts at the first.
   for (std::size_t index = 0; index < activation_.get_stored_chunk_count(); ++index) {
     const auto chunk = activation_.read_chunk(index);

@@ -8,6 +8,9 @@
 namespace fieldmesh {
 
 /// A new image takes the slot that does not hold the running one, which a revert needs.
+///
+/// A verified manifest that a trial or a flash error keeps out of its slot is *unstored*: it stays
+/// in RAM, supersedes the slot's, and is reported and served like one without chunks.
 class UpdateStore {
  public:
   /// `platform.flash` is not null. `root_key` must outlive the store.
@@ -19,19 +22,29 @@ class UpdateStore {
   const UpdateSlot& get_slot(UpdateKind kind) const;
   UpdateSlot& get_slot(UpdateKind kind);
   UpdateProgress get_progress() const;
+  /// True unless a slot waits for chunks that it can take.
   bool is_complete() const;
-
-  [[nodiscard]] UpdateResult add_manifest(const UpdateManifest& manifest);
-  [[nodiscard]] UpdateResult add_chunk(const ChunkMessage& message) {
-    return get_slot(message.kind).append_chunk(message.index, message.chunk);
+  /// Returns the newest manifest, or nullopt if there is none or it has become unreadable.
+  std::optional<UpdateManifest> read_manifest(UpdateKind kind) const;
+  bool has_unstored_manifest(UpdateKind kind) const {
+    return unstored_[to_underlying(kind)].has_value();
   }
+  /// True if only a flash error keeps a manifest unstored.
+  bool has_failed_write() const;
+
+  /// After kOnTrial or kFlashFailed, `manifest` is unstored.
+  [[nodiscard]] UpdateResult add_manifest(const UpdateManifest& manifest);
+  [[nodiscard]] UpdateResult add_chunk(const ChunkMessage& message);
+  void retry_unstored_manifests();
 
   /// `owner_id` is the pump of the node `id`, or kNoNode if that is a pump. Reads the flash.
   ImageState read_image_state(NodeId id, NodeId owner_id) const;
 
  private:
   std::size_t get_newest_image_index() const;
-  UpdateSlot& choose_image_slot();
+  bool holds_running_image(const UpdateSlot& slot) const;
+  UpdateResult store_manifest(const UpdateManifest& manifest);
+  UpdateResult store_image_manifest(const UpdateManifest& manifest);
   bool is_selected(NodeId id, NodeId owner_id) const;
 
   UpdatePlatform platform_;
@@ -39,6 +52,7 @@ class UpdateStore {
   const RootPublicKey& root_key_;
   std::array<UpdateSlot, kImageRegions.size()> images_;
   UpdateSlot activation_;
+  std::array<std::optional<UpdateManifest>, kUpdateKinds.size()> unstored_;
 };
 
 }  // namespace fieldmesh

@@ -11,6 +11,8 @@ constexpr int kReannouncementIntervals = 16;
 constexpr int kAdvertReplyTimeouts = 8;
 /// A new update is advertised within this time, for neighbours of another version.
 constexpr Duration kMaxNewsAdvertDelay = 2min;
+/// A peer of another version that has answered within this time can confirm a trial.
+constexpr Duration kTrialPeerTimeout = 1min;
 /// Leaves the CPU to received frames between two calls that erase.
 constexpr Duration kUpdateErasePause = 2ms;
 
@@ -30,6 +32,8 @@ Updater::Updater(Environment& environment, const UpdatePlatform& platform, Links
                   store_.get_progress() != UpdateProgress{}),
       announced_progress_(store_.get_progress()) {
   refresh_image_state();
+  if (activate_at_ != kNever && is_requested_from_bootloader())
+    activate_at_ += kBootloaderRetryDelay;
   finish_step();
 }
 
@@ -45,8 +49,39 @@ UpdateResult Updater::submit_chunk(const ChunkMessage& message) {
   return result;
 }
 
+void Updater::verify_slots() {
+  for (const UpdateKind kind : kUpdateKinds) store_.get_slot(kind).verify_chunks();
+  refresh_image_state();
+  finish_step();
+}
+
 bool Updater::is_activation_due() const {
-  return activate_at_ != kNever && environment_.get_time() >= activate_at_;
+  return activate_at_ != kNever && environment_.get_time() >= get_start_time() &&
+         !lacks_peer_for_trial();
+}
+
+Instant Updater::get_start_time() const {
+  return has_open_claim() ? std::max(activate_at_, claim_expires_at_) : activate_at_;
+}
+
+bool Updater::has_open_claim() const {
+  return std::ranges::any_of(kUpdateKinds, [this](UpdateKind kind) {
+    return claimed_revisions_[to_underlying(kind)] > announced_progress_[kind].revision;
+  });
+}
+
+void Updater::record_claim(const UpdateProgress& claim) {
+  // No claim extends the timeout of an earlier one, because a thief can make any number.
+  if (!has_open_claim()) claim_expires_at_ = environment_.get_time() + kNewerFileTimeout;
+  for (const UpdateKind kind : kUpdateKinds) {
+    Revision& revision = claimed_revisions_[to_underlying(kind)];
+    revision = std::max(revision, claim[kind].revision);
+  }
+}
+
+bool Updater::is_requested_from_bootloader() const {
+  return store_.get_platform().running_revision != Revision{} &&
+         store_.get_slot(UpdateKind::kImage).has_mark(UpdateSlot::Mark::kRequested);
 }
 
 bool Updater::mark_image(UpdateSlot::Mark mark) {
@@ -59,10 +94,15 @@ bool Updater::mark_image(UpdateSlot::Mark mark) {
 
 void Updater::end_trial() {
   store_.end_trial();
-  refresh_image_state();
-  // A newer image may have been refused meanwhile, and its holders answer an offer with their own.
-  server_.offer_status(peers_.get_usable_peers());
+  retry_unstored_manifests();
   finish_step();
+}
+
+void Updater::retry_unstored_manifests() {
+  store_retry_at_ = kNever;
+  store_.retry_unstored_manifests();
+  refresh_image_state();
+  fetcher_.resume_fetch();
 }
 
 void Updater::handle_state_change() {
@@ -78,8 +118,15 @@ void Updater::refresh_image_state() {
   const NodeId owner_id =
       needs_owner ? revocations_.resolve_pump(identity.get_id(), identity.pump_id) : kNoNode;
   report_.state = store_.read_image_state(identity.get_id(), owner_id);
-  if (report_.state != ImageState::kActivating ||
-      store_.get_slot(UpdateKind::kImage).has_mark(UpdateSlot::Mark::kRequested)) {
+  UpdateSlot& image = store_.get_slot(UpdateKind::kImage);
+  // An unreadable manifest or activation is fetched again.
+  if (report_.state == ImageState::kNone) image.discard_contents();
+  if (report_.state == ImageState::kStaged) {
+    store_.get_slot(UpdateKind::kActivation).verify_chunks();
+    // The next boot would install an image that no activation selects any more.
+    if (is_requested_from_bootloader()) image.discard_contents();
+  }
+  if (report_.state != ImageState::kActivating) {
     activate_at_ = kNever;
   } else if (activate_at_ == kNever) {
     activate_at_ =
@@ -88,7 +135,13 @@ void Updater::refresh_image_state() {
 }
 
 bool Updater::needs_trial_peer() const {
-  return store_.get_platform().is_on_trial && !has_reached_peer_;
+  return (store_.get_platform().is_on_trial && !has_reached_peer()) || lacks_peer_for_trial();
+}
+
+bool Updater::lacks_peer_for_trial() const {
+  return activate_at_ != kNever && store_.get_platform().running_revision != Revision{} &&
+         links_.neighbors.count_working() == 0 &&
+         (!has_reached_peer() || environment_.get_time() >= peer_heard_at_ + kTrialPeerTimeout);
 }
 
 void Updater::handle_frozen_frame(const Frame& frame) {
@@ -133,7 +186,7 @@ void Updater::handle_link_frame(const AuthenticatedFrame& frame) {
 void Updater::handle_message(PeerIndex peer, ByteView bytes) {
   const auto message = parse_update_message(bytes);
   if (!message) return environment_.count_drop(DropReason::kMalformed);
-  has_reached_peer_ = true;
+  peer_heard_at_ = environment_.get_time();
   bool is_stored = false;
   if (const auto* status = std::get_if<UpdateStatus>(&*message)) {
     handle_status(peer, *status);
@@ -146,6 +199,7 @@ void Updater::handle_message(PeerIndex peer, ByteView bytes) {
 }
 
 void Updater::handle_status(PeerIndex peer, const UpdateStatus& status) {
+  record_claim(status.progress);
   fetcher_.handle_status(peer, status);
   if (status.is_request) return server_.handle_request(peer, status);
   const UpdateProgress progress = store_.get_progress();
@@ -171,7 +225,8 @@ void Updater::handle_link_change(const LinkEvent& event) {
   finish_step();
 }
 
-Instant Updater::run_due_timers(Instant /*now*/) {
+Instant Updater::run_due_timers(Instant now) {
+  if (now >= store_retry_at_) retry_unstored_manifests();
   fetcher_.step_erase();
   finish_step();
   return timer_at_;
@@ -202,13 +257,16 @@ void Updater::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResul
 }
 
 void Updater::finish_step() {
-  if (const UpdateProgress progress = store_.get_progress(); progress != announced_progress_)
-    announce_progress(progress);
-  const UpdateSlot& image = store_.get_slot(UpdateKind::kImage);
-  report_.serial = get_serial(image.get_revision());
-  report_.stored_percent = image.get_stored_percent();
+  while (store_.get_progress() != announced_progress_) announce_progress(store_.get_progress());
+  const UpdatePosition image = announced_progress_[UpdateKind::kImage];
+  report_.serial = get_serial(image.revision);
+  report_.stored_percent =
+      image.chunk_count == 0 ? 0 : store_.get_slot(UpdateKind::kImage).get_stored_percent();
   const Instant now = environment_.get_time();
-  timer_at_ = activate_at_ > now ? activate_at_ : kNever;
+  store_retry_at_ =
+      store_.has_failed_write() ? std::min(store_retry_at_, now + kManifestRetryInterval) : kNever;
+  const Instant start_at = get_start_time();
+  timer_at_ = std::min(start_at > now ? start_at : kNever, store_retry_at_);
   if (fetcher_.needs_erase()) timer_at_ = now + kUpdateErasePause;
   transmit_at_ = std::min({peers_.frozen_link.get_handshake_deadline(),
                            fetcher_.get_transmit_deadline(), advertiser_.get_transmit_deadline()});
@@ -223,12 +281,18 @@ void Updater::announce_progress(const UpdateProgress& progress) {
   for (const UpdateKind kind : kUpdateKinds) {
     const UpdatePosition previous = std::exchange(announced_progress_[kind], progress[kind]);
     if (previous == progress[kind]) continue;
-    const bool is_complete = store_.get_slot(kind).is_complete();
+    const bool is_unstored = store_.has_unstored_manifest(kind);
+    // The node has all that it can get for now.
+    const bool is_complete = is_unstored || store_.get_slot(kind).is_complete();
     const bool is_new_revision = previous.revision != progress[kind].revision;
-    if (previous.revision < progress[kind].revision) peers_.refill_budgets();
+    if (previous.revision < progress[kind].revision) {
+      peers_.refill_budgets();
+      if (now >= claim_expires_at_) claimed_revisions_ = {};
+    }
     if (is_complete) advertiser_.trigger_advert(kMaxNewsAdvertDelay);
-    if (is_complete || is_new_revision) refresh_image_state();
-    if (is_complete && kind == UpdateKind::kImage && progress[kind].revision != Revision{})
+    if (is_complete || is_new_revision || progress[kind] < previous) refresh_image_state();
+    if (is_complete && !is_unstored && kind == UpdateKind::kImage &&
+        progress[kind].revision != Revision{})
       environment_.observer.on_image_stored(get_serial(progress[kind].revision));
     // A manifest alone is not offered, because the requests for its chunks would be fruitless.
     has_news = is_complete || (!is_new_revision && (has_news || previous.chunk_count == 0));

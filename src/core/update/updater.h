@@ -22,12 +22,15 @@ class Updater final : public FrameSource {
   /// The operator's hand-over: a manifest, and then each chunk that the store lacks.
   [[nodiscard]] UpdateResult submit_manifest(const UpdateManifest& manifest);
   [[nodiscard]] UpdateResult submit_chunk(const ChunkMessage& message);
-  /// True if an activation selects the node, and the neighbours have had time to fetch it.
+  /// Has the corrupt chunks of both slots fetched again. Reads all of them.
+  void verify_slots();
+  /// True if an activation selects the node, the neighbours have had time to fetch it, and no peer
+  /// has named a newer file that may withdraw it.
   bool is_activation_due() const;
   /// Durably marks the newest image. Returns false on an I/O error.
   [[nodiscard]] bool mark_image(UpdateSlot::Mark mark);
   /// True once a peer has answered since the boot, which proves that a later update can arrive.
-  bool has_reached_peer() const { return has_reached_peer_; }
+  bool has_reached_peer() const { return peer_heard_at_ != kNever; }
   void end_trial();
 
   // ---- For the node ----
@@ -64,6 +67,14 @@ class Updater final : public FrameSource {
   void handle_message(PeerIndex peer, ByteView bytes);
   void handle_status(PeerIndex peer, const UpdateStatus& status);
   bool needs_trial_peer() const;
+  /// True if the activated image would fail its trial, because no node could answer it.
+  bool lacks_peer_for_trial() const;
+  bool is_requested_from_bootloader() const;
+  void retry_unstored_manifests();
+  void record_claim(const UpdateProgress& claim);
+  bool has_open_claim() const;
+  /// When the activation is due, or kNever.
+  Instant get_start_time() const;
   Instant run_due_timers(Instant now);
   /// Ends each handler: announces what has changed in the store, and recomputes the deadlines.
   void finish_step();
@@ -88,8 +99,12 @@ class Updater final : public FrameSource {
   UpdateProgress announced_progress_;
   Instant progressed_at_{};
   Instant activate_at_ = kNever;
+  Instant store_retry_at_ = kNever;
+  Instant peer_heard_at_ = kNever;
+  /// The highest revision of each kind that a peer has named.
+  std::array<Revision, kUpdateKinds.size()> claimed_revisions_{};
+  Instant claim_expires_at_{};
   Sender sender_{};
-  bool has_reached_peer_ = false;
 };
 
 }  // namespace fieldmesh

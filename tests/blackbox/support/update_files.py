@@ -67,11 +67,13 @@ def get_firmware_status(mesh: LocalMesh, node_id: int) -> JsonObject:
     return status
 
 
-def start_with_installer(mesh: LocalMesh, node_id: int, board: str, script: str) -> None:
+def start_with_installer(
+    mesh: LocalMesh, node_id: int, board: str, script: str, **options: object
+) -> None:
     """The installer runs `script` in the mesh's directory, with the node's id in $node."""
     path = mesh.directory / f"install_{node_id}.sh"
     path.write_text(f"#!/bin/sh\ncd '{mesh.directory}' && node={node_id} && {script}\n")
     path.chmod(0o755)
-    command = mesh.get_daemon_command(node_id, installer=path, board=board)
+    command = mesh.get_daemon_command(node_id, installer=path, board=board, **options)
     mesh.nodes[node_id] = mesh.start_process(*command)
     mesh.connect_client(node_id).close()

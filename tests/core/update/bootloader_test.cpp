@@ -94,6 +94,21 @@ TEST_F(BootloaderTest, InstallsThroughAPowerCutAtEveryOperationAndCanStillRevert
   EXPECT_GT(operation_count, 300);
 }
 
+TEST_F(BootloaderTest, FlashErrorAtAnyOperationDoesNotFailTheImage) {
+  request_image(new_image_);
+  for (std::int64_t operation_count = 0; !HasFailure(); ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    UpdateHardware hardware = hardware_;
+    hardware.schedule_error(operation_count);
+    EXPECT_TRUE(run_bootloader(hardware));
+    if (!hardware.has_had_error()) {
+      EXPECT_GT(operation_count, 300);
+      break;
+    }
+    expect_boot(hardware, new_image_, /*is_on_trial=*/true);
+  }
+}
+
 TEST_F(BootloaderTest, RevertsThroughAPowerCutAtEveryOperationAndNeverRetries) {
   request_image(new_image_);
   for (std::size_t boot = 0; boot < kMaxTrialBootCount; ++boot)
@@ -101,7 +116,8 @@ TEST_F(BootloaderTest, RevertsThroughAPowerCutAtEveryOperationAndNeverRetries) {
   const std::int64_t operation_count = interrupt_every_operation([this](UpdateHardware& hardware) {
     expect_boot(hardware, factory_image_, /*is_on_trial=*/false);
     expect_boot(hardware, factory_image_, /*is_on_trial=*/false);
-    EXPECT_EQ(open_store(hardware, kFactorySerial).read_image_state(NodeId{2}, NodeId{1}),
+    EXPECT_EQ(open_store(hardware, factory_image_.manifest.get_revision())
+                  .read_image_state(NodeId{2}, NodeId{1}),
               ImageState::kFailed);
   });
   EXPECT_GT(operation_count, 150);

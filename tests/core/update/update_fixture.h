@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "authority/authority.h"
+#include "core/update/activation.h"
 #include "core/update/update_store.h"
 #include "flash/memory_flash.h"
 
@@ -28,9 +29,12 @@ class UpdateHardware {
   /// Interrupts the operation that follows `operation_count` others.
   void schedule_power_loss(std::int64_t operation_count) { remaining_count_ = operation_count; }
   bool has_lost_power() const { return remaining_count_ < 0; }
+  /// Fails only the operation that follows `operation_count` others.
+  void schedule_error(std::int64_t operation_count) { count_until_error_ = operation_count; }
+  bool has_had_error() const { return count_until_error_ < 0; }
   void cycle_power(std::uint64_t seed) {
     for (MemoryFlash& chip : chips_) chip.cycle_power(seed);
-    remaining_count_ = INT64_MAX;
+    remaining_count_ = count_until_error_ = INT64_MAX;
   }
 
  private:
@@ -63,7 +67,9 @@ class UpdateHardware {
     MemoryFlash& get_chip(std::size_t address) {
       return hardware_.chips_.at(first_chip_ + address / kChipBytes);
     }
-    bool begin_operation() { return hardware_.remaining_count_-- >= 0; }
+    bool begin_operation() {
+      return hardware_.count_until_error_-- != 0 && hardware_.remaining_count_-- >= 0;
+    }
 
     UpdateHardware& hardware_;
     std::size_t first_chip_;
@@ -71,6 +77,7 @@ class UpdateHardware {
 
   std::array<MemoryFlash, 3> chips_;
   std::int64_t remaining_count_ = INT64_MAX;
+  std::int64_t count_until_error_ = INT64_MAX;
   View update_flash_{*this, 0};
   View program_flash_{*this, 2};
 };
@@ -93,8 +100,18 @@ class UpdateFixture : public testing::Test {
                               content);
   }
 
-  UpdateStore open_store(UpdateHardware& hardware, std::uint32_t running_serial = 0) {
-    return {{&hardware.get_update_flash(), kTestBoard, running_serial},
+  static SignedUpdate sign_activation(const Authority& signer, std::uint32_t serial,
+                                      const SignedUpdate& image,
+                                      const std::vector<ActivationRange>& ranges) {
+    const auto revision = encode_integer<8>(to_underlying(image.manifest.get_revision()));
+    ByteVector content(revision.begin(), revision.end());
+    for (const ActivationRange& range : ranges)
+      std::ranges::copy(encode_activation_range(range), std::back_inserter(content));
+    return signer.sign_update({.kind = UpdateKind::kActivation, .serial = serial}, content);
+  }
+
+  UpdateStore open_store(UpdateHardware& hardware, Revision running_revision = {}) {
+    return {{&hardware.get_update_flash(), kTestBoard, running_revision},
             crypto_,
             authority_.get_root_key()};
   }

@@ -1,4 +1,3 @@
-#include "core/update/activation.h"
 #include "core/update/update_fixture.h"
 
 namespace fieldmesh {
@@ -7,17 +6,7 @@ namespace {
 constexpr NodeId kController{70};
 constexpr NodeId kOwner{3};
 
-class UpdateStoreTest : public UpdateFixture {
- protected:
-  SignedUpdate sign_activation(std::uint32_t serial, const SignedUpdate& image,
-                               const std::vector<ActivationRange>& ranges) {
-    const auto revision = encode_integer<8>(to_underlying(image.manifest.get_revision()));
-    ByteVector content(revision.begin(), revision.end());
-    for (const ActivationRange& range : ranges)
-      std::ranges::copy(encode_activation_range(range), std::back_inserter(content));
-    return authority_.sign_update({.kind = UpdateKind::kActivation, .serial = serial}, content);
-  }
-};
+using UpdateStoreTest = UpdateFixture;
 
 TEST_F(UpdateStoreTest, RefusesForgedAndOutdatedPartsWithoutAWrite) {
   UpdateStore store = open_store(hardware_);
@@ -61,7 +50,10 @@ TEST_F(UpdateStoreTest, ResumesAfterAPowerCutAtEveryOperation) {
     hardware.cycle_power(operation_count);
 
     UpdateStore store = open_store(hardware);
-    const UpdatePosition before = interrupted.get_progress()[UpdateKind::kImage];
+    const UpdateSlot& slot = interrupted.get_slot(UpdateKind::kImage);
+    const UpdatePosition before{slot.get_revision(),
+                                static_cast<std::uint16_t>(slot.get_stored_chunk_count())};
+    EXPECT_GE(get_serial(store.get_progress()[UpdateKind::kImage].revision), 2U);
     EXPECT_GE(store.get_progress()[UpdateKind::kImage].revision, before.revision);
     if (before.revision == image.manifest.get_revision()) {
       EXPECT_GE(store.get_progress()[UpdateKind::kImage].chunk_count + kUpdateChunksPerPage,
@@ -76,7 +68,7 @@ TEST_F(UpdateStoreTest, ResumesAfterAPowerCutAtEveryOperation) {
 }
 
 TEST_F(UpdateStoreTest, LaterImagesAndACancellationKeepTheRunningOne) {
-  UpdateStore store = open_store(hardware_, /*running_serial=*/1);
+  UpdateStore store = open_store(hardware_, sign_image(authority_, 1).manifest.get_revision());
   for (const std::uint32_t serial : {1, 2, 3})
     ASSERT_TRUE(store_update(store, sign_image(authority_, serial)));
   ASSERT_TRUE(store_update(store, sign_image(authority_, 4, 0)));
@@ -90,11 +82,41 @@ TEST_F(UpdateStoreTest, LaterImagesAndACancellationKeepTheRunningOne) {
 }
 
 TEST_F(UpdateStoreTest, TakesNoImageDuringATrial) {
-  UpdateStore store({&hardware_.get_update_flash(), kTestBoard, 1, /*is_on_trial=*/true}, crypto_,
-                    authority_.get_root_key());
+  UpdateStore store({&hardware_.get_update_flash(), kTestBoard,
+                     sign_image(authority_, 1).manifest.get_revision(), /*is_on_trial=*/true},
+                    crypto_, authority_.get_root_key());
   EXPECT_EQ(store.add_manifest(sign_image(authority_, 2).manifest).error(), UpdateError::kOnTrial);
   store.end_trial();
   EXPECT_TRUE(store.add_manifest(sign_image(authority_, 2).manifest));
+}
+
+TEST_F(UpdateStoreTest, AnotherImageWithTheRunningSerialIsNotRunning) {
+  const Revision running_revision = sign_image(authority_, 1).manifest.get_revision();
+  for (const UpdateName& board : {kTestBoard, to_update_name("other")}) {
+    UpdateHardware hardware;
+    UpdateStore store = open_store(hardware, running_revision);
+    const SignedUpdate image = sign_image(authority_, 1, 500, board);
+    ASSERT_TRUE(store.add_manifest(image.manifest));
+    EXPECT_EQ(store.read_image_state(kController, kOwner), ImageState::kFetching);
+    ASSERT_TRUE(store_update(store, image));
+    EXPECT_EQ(store.read_image_state(kController, kOwner), ImageState::kNotApplicable);
+  }
+}
+
+TEST_F(UpdateStoreTest, CancelledImageStaysCancelledIfTheCancellationIsLost) {
+  for (const bool is_erase_failing : {false, true}) {
+    UpdateHardware hardware;
+    UpdateStore store = open_store(hardware);
+    ASSERT_TRUE(store_update(store, sign_image(authority_, 1)));
+    if (is_erase_failing) hardware.schedule_error(0);
+    EXPECT_EQ(store_update(store, sign_image(authority_, 2, 0)), !is_erase_failing);
+    for (const FlashRegion region : kImageRegions) {
+      if (UpdateSlot(hardware.get_update_flash(), crypto_, authority_.get_root_key(), region)
+              .get_revision() == store.get_progress()[UpdateKind::kImage].revision)
+        hardware.corrupt_update_byte(region.first_page * kFlashPageBytes + 70);
+    }
+    EXPECT_EQ(open_store(hardware).read_image_state(kController, kOwner), ImageState::kNone);
+  }
 }
 
 TEST_F(UpdateStoreTest, ActivationSelectsByIdOrOwnerAndForOneImage) {
@@ -106,21 +128,24 @@ TEST_F(UpdateStoreTest, ActivationSelectsByIdOrOwnerAndForOneImage) {
   std::vector<ActivationRange> ranges(90, {Type{9}, NodeId{1}, NodeId{kMaxNodeId}});
   ranges.push_back({Type::kNodes, NodeId{60}, kController});
   ranges.push_back({Type::kControllersOfPumps, kOwner, kOwner});
-  ASSERT_TRUE(store_update(store, sign_activation(2, image, ranges)));
+  ASSERT_TRUE(store_update(store, sign_activation(authority_, 2, image, ranges)));
 
   EXPECT_EQ(store.read_image_state(kController, NodeId{4}), ImageState::kActivating);
   EXPECT_EQ(store.read_image_state(NodeId{71}, kOwner), ImageState::kActivating);
   EXPECT_EQ(store.read_image_state(NodeId{71}, NodeId{4}), ImageState::kStaged);
   EXPECT_EQ(store.read_image_state(kOwner, kNoNode), ImageState::kStaged);
-  EXPECT_EQ(open_store(hardware_, 1).read_image_state(kController, kOwner), ImageState::kRunning);
-  EXPECT_EQ(open_store(hardware_, 9).read_image_state(kController, kOwner),
+  EXPECT_EQ(
+      open_store(hardware_, image.manifest.get_revision()).read_image_state(kController, kOwner),
+      ImageState::kRunning);
+  EXPECT_EQ(open_store(hardware_, sign_image(authority_, 9).manifest.get_revision())
+                .read_image_state(kController, kOwner),
             ImageState::kNotApplicable);
 
   ASSERT_TRUE(store_update(store, sign_image(authority_, 3)));
   EXPECT_EQ(store.read_image_state(kController, kOwner), ImageState::kStaged);
   const SignedUpdate foreign = sign_image(authority_, 4, 100, to_update_name("other"));
   ASSERT_TRUE(store_update(store, foreign) &&
-              store_update(store, sign_activation(5, foreign, ranges)));
+              store_update(store, sign_activation(authority_, 5, foreign, ranges)));
   EXPECT_EQ(store.read_image_state(kController, kOwner), ImageState::kNotApplicable);
 }
 
