@@ -17,10 +17,17 @@ UpdateAdvertiser::UpdateAdvertiser(Environment& environment, Links& links, Froze
   periodic_at_ = environment.get_time() + delay + Duration{links.boot_id} % delay;
 }
 
+Instant UpdateAdvertiser::draw_advert_time(Duration max_delay) {
+  return environment_.get_time() +
+         environment_.draw_delay({}, max_delay + links_.scheduler.get_beacon_delay());
+}
+
 void UpdateAdvertiser::trigger_advert(Duration max_delay) {
-  if (triggered_at_ != kNever) return;
-  triggered_at_ = environment_.get_time() +
-                  environment_.draw_delay({}, max_delay + links_.scheduler.get_beacon_delay());
+  if (triggered_at_ == kNever) triggered_at_ = draw_advert_time(max_delay);
+}
+
+void UpdateAdvertiser::require_advert(Duration max_delay) {
+  periodic_at_ = std::min(periodic_at_, draw_advert_time(max_delay));
 }
 
 void UpdateAdvertiser::transmit_next(Instant now, const UpdateStatus& status) {

@@ -13,6 +13,8 @@ class UpdateAdvertiser {
 
   /// Brings the next advert forward, for a change or for another node that asks.
   void trigger_advert(Duration max_delay);
+  /// As trigger_advert(), but no other node's advert suppresses it.
+  void require_advert(Duration max_delay);
   /// Another node has advertised as much as this one would.
   void suppress_triggered_advert() { triggered_at_ = kNever; }
 
@@ -21,6 +23,8 @@ class UpdateAdvertiser {
   void transmit_next(Instant now, const UpdateStatus& status);
 
  private:
+  Instant draw_advert_time(Duration max_delay);
+
   Environment& environment_;
   Links& links_;
   FrozenLink& frozen_link_;

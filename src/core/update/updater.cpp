@@ -291,6 +291,9 @@ void Updater::announce_progress(const UpdateProgress& progress) {
     }
     if (is_complete) advertiser_.trigger_advert(kMaxNewsAdvertDelay);
     if (is_complete || is_new_revision || progress[kind] < previous) refresh_image_state();
+    // A neighbour of another version may be about to start the image, and hear only this node.
+    if (is_new_revision && report_.state == ImageState::kCancelled)
+      advertiser_.require_advert(kActivationDelay);
     if (is_complete && !is_unstored && kind == UpdateKind::kImage &&
         progress[kind].revision != Revision{})
       environment_.observer.on_image_stored(get_serial(progress[kind].revision));

@@ -137,6 +137,21 @@ TEST_F(UpdateWithdrawalTest, ActivationWaitsForANamedCancellationUntilATimeout) 
   EXPECT_TRUE(get_updater(controller).is_activation_due());
 }
 
+TEST_F(UpdateWithdrawalTest, CancellationReachesANodeOfAnotherVersionPromptly) {
+  NodeDevice& source = add_node(2);
+  NodeDevice& relay = add_node(3, {source.id});
+  NodeDevice& leaf = add_node(4, {relay.id});
+  mesh.should_drop = [&](const FrameHeader& header) {
+    return !is_frozen(header.type) && (header.source == leaf.id || header.destination == leaf.id);
+  };
+  activate_image(source);
+  mesh.run_for(20min);
+  ASSERT_TRUE(get_updater(leaf).is_activation_due());
+  stage_update(source, sign_image(mesh.authority, 4, 0));
+  mesh.run_for(15s);
+  EXPECT_EQ(get_state(leaf), ImageState::kCancelled);
+}
+
 TEST_F(UpdateWithdrawalTest, CorruptChunkIsFetchedAgainAndTheResultStays) {
   NodeDevice& source = add_node(2);
   NodeDevice& relay = add_node(3, {source.id});
