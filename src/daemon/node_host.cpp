@@ -26,8 +26,7 @@ std::vector<NodeId> read_order_ids(const RevocationLog& log, std::size_t order_i
 
 NodeHost::NodeHost(asio::io_context& io_context, const Identity& identity, DataDirectory& directory,
                    FileFlash& flash, const RadioFactory& create_radio)
-    : io_context_(io_context),
-      identity_(identity),
+    : identity_(identity),
       directory_(directory),
       flash_(flash),
       update_file_(directory.get_update_path()),

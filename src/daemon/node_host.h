@@ -62,7 +62,6 @@ class NodeHost {
   void update_storage_error();
   void update_quarantine();
 
-  asio::io_context& io_context_;
   const Identity& identity_;
   DataDirectory& directory_;
   FileFlash& flash_;
