@@ -23,7 +23,8 @@ stopped at the hole.
 
 **Cost.** A start writes 512 KiB and the log. The code reads two documented fields of SQLite's `-shm` file and resets one.
 
-**Left.** If the daemon dies inside a failing sync and the disk still fails at the next start, a handshake can state a position that is
-only in the cache. After a power loss, the controller's log refills those readings.
+**A second fix.** If the daemon died inside a failing sync and the disk still failed at the next start, a controller stated a position that was only in the cache. The pump then showed
+the message as acknowledged, and a power loss took it. A controller now acknowledges nothing new until one sync of this boot has succeeded. Sending no status at all failed: the pump takes it as the proof that it is the controller's own. The same test shows that a pump does not have this
+fault: it sends a receipt only after a commit. The test is `test_unsynced_message.py`.
 
 **Tests.** The first five of `test_disk_faults.py`, on a preloaded library that drops the pages of a failed sync.

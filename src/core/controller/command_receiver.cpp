@@ -21,6 +21,7 @@ MessageId CommandReceiver::get_position() const {
 void CommandReceiver::start_session(MessageId first, std::optional<StreamId> anchor,
                                     std::optional<std::uint32_t> departure_bits) {
   departure_bits_ = departure_bits;
+  first_requested_ = first;
   const bool may_reopen = !anchor || departure_bits == 0U || is_departure_stream(first.stream);
   InboxMarks marks = store_.get_inbox_marks();
   const InboxMark* mark = find_mark(marks, first.stream);
@@ -35,6 +36,7 @@ void CommandReceiver::start_session(MessageId first, std::optional<StreamId> anc
 }
 
 void CommandReceiver::handle_request(const StreamRequest& request, std::uint32_t timestamp) {
+  first_requested_ = request.first;
   closed_end_ = find_closed_end(request);
   if (!closed_end_ && request.is_applicable(get_position()) && !move_position(request.first)) {
     return;
@@ -72,6 +74,15 @@ UpControl CommandReceiver::take_status() {
   UpControl control{.status =
                         StreamStatus{mark != nullptr ? *mark : InboxMark{}, std::exchange(echo_, 0),
                                      std::exchange(closed_end_, std::nullopt)}};
+  if (!store_.sync_loaded_state()) {
+    // A power loss may still undo the marks, so the status acknowledges nothing new.
+    InboxMark& position = control.status->position;
+    if (position.stream == first_requested_.stream) {
+      position.sequence = std::min(position.sequence, first_requested_.sequence);
+      position.begin = std::min(position.begin, position.sequence);
+    }
+    control.status->closed_end.reset();
+  }
   if (!valve_.get_close_time()) control.closed_valve_version = valve_.get_version();
   return control;
 }

@@ -53,6 +53,8 @@ class CommandReceiver {
   bool is_status_due_ = false;
   std::uint32_t echo_ = 0;
   std::optional<InboxMark> closed_end_;
+  /// The oldest message that the pump has not had acknowledged, as of its last request.
+  MessageId first_requested_;
   /// The `departure_bits` of start_session(), until the present pump opens a stream.
   std::optional<std::uint32_t> departure_bits_;
   /// The message that `tag_` belongs to.

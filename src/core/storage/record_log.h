@@ -75,6 +75,7 @@ class RecordLog {
   /// `marker_number` it gets a commit marker, and can appear only after kOutcomeUnknown.
   [[nodiscard]] tl::expected<LogPosition, LogError> append_record(
       RecordType type, ByteView payload, std::optional<std::uint32_t> marker_number = {});
+  [[nodiscard]] bool sync_writes() { return flash_.sync_writes(); }
   /// Durably zeroes the record of a failed append, if any, as the next append would.
   bool wipe_failed_append();
   /// Durably zeroes the written words in [begin, end), except page headers. Flash allows two writes

@@ -44,6 +44,7 @@ class FlashMessageStore final : public MessageStore {
   }
 
   const InboxMarks& get_inbox_marks() const override { return inbox_.get_checkpoint().marks; }
+  bool sync_loaded_state() override { return inbox_.sync_loaded_state(); }
   bool save_inbox_marks(const InboxMarks& marks) override {
     return wipe_failed_appends() &&
            inbox_.save_checkpoint(marks, get_valve_record(), get_pump_history());

@@ -328,6 +328,7 @@ std::optional<LogPosition> InboxLog::append_control_record(RecordType type, Byte
   while (make_control_room(payload.size())) {
     const auto position = control_log_.append_record(type, payload);
     if (!position) break;
+    has_synced_ = true;
     if (--copy_count == 0) return *position;
   }
   return std::nullopt;

@@ -50,6 +50,10 @@ class InboxLog {
   const InboxCheckpoint& get_checkpoint() const { return checkpoint_; }
   [[nodiscard]] bool save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record,
                                      const PumpHistory& pump_history);
+  [[nodiscard]] bool sync_loaded_state() {
+    has_synced_ = has_synced_ || control_log_.sync_writes();
+    return has_synced_;
+  }
   void record_boot();
   std::uint16_t get_boot_count() const { return checkpoint_.boot_count; }
   std::optional<LedgerRecord> read_ledger_record(LedgerKind kind) const;
@@ -130,6 +134,7 @@ class InboxLog {
   LogPosition checkpointed_application_end_ = 0;
   bool has_parked_records_ = false;
   bool is_control_log_full_ = false;
+  bool has_synced_ = false;  // Since the boot.
 };
 
 }  // namespace fieldmesh

@@ -108,6 +108,9 @@ class MessageStore {
   [[nodiscard]] virtual bool complete_outbox(MessageState state) = 0;
 
   virtual const InboxMarks& get_inbox_marks() const = 0;
+  /// Returns true once what the boot has loaded is known to be durable. A host can load the write
+  /// of a failed sync from its cache.
+  [[nodiscard]] virtual bool sync_loaded_state() = 0;
   [[nodiscard]] virtual bool save_inbox_marks(const InboxMarks& marks) = 0;
   /// The pump has had `position` acknowledged. If the mark of its stream is earlier, the flash has
   /// lost messages: their cursors are then used up, so that a reader sees them missing.
