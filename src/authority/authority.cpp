@@ -120,8 +120,7 @@ Identity Authority::certify_public_key(const PublicKey& public_key, const Site& 
           .initial_epoch_key = initial_epoch_key_,
           .pump_id = site.pump_id,
           .token_anchor = token_chain_.compute_token(0),
-          .revoked_count_at_issue = site.revoked_count_at_issue,
-          .issue_day = site.issue_day};
+          .revoked_count_at_issue = site.revoked_count_at_issue};
 }
 
 Identity Authority::certify_private_key(const PrivateKey& private_key, const Site& site) const {

@@ -127,10 +127,6 @@ Result<> describe_identity(ByteView payload, const TrustAnchor& anchor, Json& js
   FIELDMESH_TRY_ASSIGN(const Identity identity, parse_identity(payload));
   describe_certificate(identity.certificate, anchor, json);
   if (!identity.is_pump()) json["pump_id"] = identity.pump_id;
-  if (identity.issue_day != 0) {
-    const std::chrono::sys_days date{std::chrono::days(identity.issue_day)};
-    json["first_issued_on"] = format_time(date).substr(0, sizeof("2027-01-08") - 1);
-  }
   for (const NodeId id : identity.standbys) json["standby_ids"].push_back(id);
   json["root_key"] = encode_hex(identity.root_key);
   json["certificate"] =

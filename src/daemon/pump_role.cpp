@@ -37,8 +37,7 @@ class PumpRole final : public NodeRole {
               context.observer),
         host_reporter_(node_, directory_.get_database_path().parent_path(), records),
         commands_(node_, store_, wall_clock_, started_at, max_open_count),
-        restore_(directory_, store_, node_, commands_, is_replaced, context.identity,
-                 std::move(records)) {}
+        restore_(directory_, store_, node_, commands_, is_replaced, std::move(records)) {}
 
   Node& get_node() override { return node_; }
   std::optional<std::string> get_storage_error() const override {

@@ -8,8 +8,7 @@ constexpr std::string_view kUnservedMarkerText = "unserved\n";
 }  // namespace
 
 RestoreHandler::RestoreHandler(DataDirectory& directory, SqlitePumpStore& store, PumpNode& node,
-                               CommandMethods& commands, bool is_replaced,
-                               const Identity& /*identity*/, FarmRecords records)
+                               CommandMethods& commands, bool is_replaced, FarmRecords records)
     : directory_(directory),
       store_(store),
       node_(node),

@@ -14,8 +14,7 @@ class RestoreHandler {
   /// `is_replaced` is the result of detect_database_replacement(). Call it before the node's first
   /// timer. Throws std::runtime_error if a restore cannot be recorded.
   RestoreHandler(DataDirectory& directory, SqlitePumpStore& store, PumpNode& node,
-                 CommandMethods& commands, bool is_replaced, const Identity& identity,
-                 FarmRecords records);
+                 CommandMethods& commands, bool is_replaced, FarmRecords records);
 
   /// True if this run has started from a restored directory or a replaced database.
   bool has_detected_restore() const { return has_detected_restore_; }

@@ -96,12 +96,6 @@ SiteList convert_site_list(JsonView document) {
   for (const JsonView site : sites) list.sites.push_back(read_site(site));
   if (document.contains("root_key"))
     list.root_key = parse_hex_field<RootPublicKey>(document, "root_key");
-  if (document.contains("written_on")) {
-    const Result<CalendarTime> date =
-        parse_calendar_time("written_on", read_field<std::string>(document, "written_on"));
-    if (!date) throw std::invalid_argument("written_on must be a date such as 2027-01-08");
-    list.written_on = *date;
-  }
   return list;
 }
 

@@ -16,8 +16,6 @@ struct SiteList {
   std::vector<NodeId> revoked_ids;
   /// Empty in a list of version 1.
   std::optional<RootPublicKey> root_key;
-  /// Midnight UTC of the day on which the list was written. Empty before version 3.
-  std::optional<CalendarTime> written_on;
 };
 
 /// The conversions that nlohmann::json finds by name. from_json() throws on invalid input.

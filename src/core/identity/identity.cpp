@@ -14,8 +14,8 @@ constexpr std::size_t kIdentityBytes = 1 + sizeof(OrderToken::Value) + kCommonFi
 /// Version 3 has Identity::revoked_count_at_issue before the anchor. It is used unless that is 0.
 constexpr std::uint8_t kCountingIdentityVersion = 3;
 constexpr std::size_t kCountingIdentityBytes = kIdentityBytes + 2;
-/// Version 4 has Identity::issue_day and Identity::standbys after that count. It is used if either
-/// is set.
+/// Version 4 has 2 unused bytes and Identity::standbys after that count. It is used if there are
+/// any.
 constexpr std::uint8_t kExtendedIdentityVersion = 4;
 static_assert(kCountingIdentityBytes + 2 + 3 * kMaxStandbyCount == kMaxIdentityBytes);
 
@@ -23,11 +23,11 @@ static_assert(kCountingIdentityBytes + 2 + 3 * kMaxStandbyCount == kMaxIdentityB
 
 ByteBuffer<kMaxIdentityBytes> encode_identity(const Identity& identity) {
   ByteBuffer<kMaxIdentityBytes> payload;
-  if (identity.token_anchor && (identity.issue_day != 0 || !identity.standbys.empty())) {
+  if (identity.token_anchor && !identity.standbys.empty()) {
     Writer writer(payload);
     writer.write_u8(kExtendedIdentityVersion)
         .write_u16(identity.revoked_count_at_issue)
-        .write_u16(identity.issue_day);
+        .write_u16(0);
     for (std::size_t index = 0; index < kMaxStandbyCount; ++index)
       writer.write_node_id(index < identity.standbys.size() ? identity.standbys[index] : kNoNode);
     writer.write_bytes(identity.token_anchor->value);
@@ -56,7 +56,7 @@ std::optional<Identity> decode_identity(ByteView payload) {
   const bool has_count = is_extended || (payload.size() == kCountingIdentityBytes &&
                                          reader.read_u8() == kCountingIdentityVersion);
   const std::uint16_t revoked_count = has_count ? reader.read_u16() : 0;
-  const std::uint16_t issue_day = is_extended ? reader.read_u16() : 0;
+  if (is_extended) reader.read_u16();  // Version 0.4.0 has written a date.
   Standbys standbys;
   for (std::size_t index = 0; is_extended && index < kMaxStandbyCount; ++index) {
     if (const NodeId id = reader.read_node_id(); id != kNoNode) standbys.push_back(id);
@@ -74,7 +74,6 @@ std::optional<Identity> decode_identity(ByteView payload) {
                   .pump_id = reader.read_node_id(),
                   .token_anchor = token_anchor,
                   .revoked_count_at_issue = revoked_count,
-                  .issue_day = issue_day,
                   .standbys = standbys};
 }
 

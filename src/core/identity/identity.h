@@ -21,8 +21,6 @@ struct Identity {
   std::optional<OrderToken> token_anchor;
   /// Pumps only: the number of ids that the authority had revoked when it wrote this identity.
   std::uint16_t revoked_count_at_issue = 0;
-  /// Pumps only: when the network's first pump was issued, in UTC days since 1970; 0 if unknown.
-  std::uint16_t issue_day = 0;
   /// Controllers only: those of `pump_id`, until an assignment table names others.
   Standbys standbys;
 
