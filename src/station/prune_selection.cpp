@@ -1,5 +1,6 @@
 #include "station/prune_selection.h"
 
+#include "pump_store/clock_spans.h"
 #include "pump_store/inbox_query.h"
 
 namespace fieldmesh::station {
@@ -127,6 +128,8 @@ std::optional<InboxCursor> find_first_doubtful_cursor(const Database& database, 
 
 std::uint64_t find_first_doubtful_command(const Database& database, WallTime cutoff,
                                           const HostBoot& boot, WallTime now) {
+  const RecentTimes recent_times(database, now, now - cutoff);
+  // Before schema version 7, only messages have recorded the clock.
   std::vector<TimeRange> doubtful_times;
   for (const CorrectedRun& run : load_corrected_runs(database, boot, now)) {
     if (run.correction > kClockJitter && cutoff - run.correction < run.end_time)
@@ -135,10 +138,9 @@ std::uint64_t find_first_doubtful_command(const Database& database, WallTime cut
   // Any other date keeps its own command, but says nothing about the next one.
   const TimeRange plausible_times{kEarliestValidWallTime, now + kMaxCountedInterval};
   const auto is_doubtful = [&](WallTime time) {
-    return plausible_times.contains_time(time) &&
-           std::ranges::any_of(doubtful_times, [time](const TimeRange& times) {
-             return times.contains_time(time);
-           });
+    const auto has_time = [time](const TimeRange& times) { return times.contains_time(time); };
+    return has_time(plausible_times) &&
+           (recent_times.contains_time(time) || std::ranges::any_of(doubtful_times, has_time));
   };
   // Each query is a short read transaction.
   for (std::uint64_t end = 0;;) {
@@ -149,12 +151,9 @@ std::uint64_t find_first_doubtful_command(const Database& database, WallTime cut
                                   begin);
          row.fetch_row();) {
       const auto position = row.get_integer<std::uint64_t>(0);
-      const WallTime created_at = row.get_time(1);
       const WallTime updated_at = row.get_time(2);
-      if ((created_at >= cutoff && plausible_times.contains_time(created_at)) ||
-          is_doubtful(created_at) || (updated_at < cutoff && is_doubtful(updated_at))) {
+      if (is_doubtful(row.get_time(1)) || (updated_at < cutoff && is_doubtful(updated_at)))
         return position;
-      }
       end = position + 1;
     }
     if (end == begin) return end;

@@ -27,7 +27,7 @@ def test_prune_keeps_readings_that_a_slow_clock_has_dated(station, has_later_rea
         assert (result["deleted_count"], result["doubtful_count"]) == expected
 
 
-@pytest.mark.parametrize("reading_offset_s", [-400 * DAY_S])
+@pytest.mark.parametrize("reading_offset_s", [0, -400 * DAY_S])
 def test_prune_keeps_commands_that_a_slow_clock_has_dated(station, reading_offset_s):
     clock = FakeClock(station)
     clock.set_offset(-400 * DAY_S)
