@@ -42,3 +42,5 @@ It has one controller and no daemon, so it checks neither the limit nor the expo
 
 **What an independent test of the fix found.** A controller that restarted before the status of the run's own open arrived had an unexplained movement, and stayed dry. The pump now waits for that open's report.
 A lost disk or a restart during a move was dated at the next status's boot, which could be a plain restart in a later run. It is now dated no later than when the pump found it.
+A message that overtook a new session's first page counted as a contact with the previous boot, so a rollback within a failover went unnoticed. Only an advancing counter of the old session counts now.
+An outage of the pump covers closes until 3 minutes after its end, so a controller that was off for days is watered.

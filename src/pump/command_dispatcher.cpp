@@ -251,7 +251,9 @@ void CommandDispatcher::handle_contact(PumpSession& session) {
   const NodeId controller = session.get_controller_id();
   session.get_valve().handle_contact();
   contact_at_ = context_.clock.get_time();
-  is_heard_ = true;
+  if (!std::exchange(is_heard_, true)) {
+    for (auto& [id, other] : sessions_) other.get_valve().get_movements().end_absence();
+  }
   if (writes_.has_found_loss() && !std::exchange(has_handled_loss_, true)) {
     commit_commands();  // The plan of a staged cancel requires an unchanged queue.
     for (auto& [id, other] : sessions_) {

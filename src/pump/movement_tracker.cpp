@@ -4,8 +4,15 @@
 
 namespace fieldmesh {
 
+void MovementTracker::end_absence() {
+  if (absent_until_ == kNever) absent_until_ = context_.clock.get_time() + kMaxStandbySilence;
+}
+
 void MovementTracker::handle_contact(ControllerRecord& record) {
-  if (!is_boot_unknown_) is_absent_ = false;
+  // A message that overtakes the first segment of a new session is a contact too, but no proof.
+  const auto previous_counter = std::exchange(contact_counter_, record.highest_counter);
+  if (!is_boot_unknown_ && previous_counter && record.highest_counter > *previous_counter)
+    absent_until_.reset();
   if (!record.history_gap_at) record.history_gap_at = context_.clock.get_time();
   // A clock that was ahead must not cancel opens until it is reached again.
   const WallTime now = context_.wall_clock.get_wall_time();
@@ -33,11 +40,15 @@ void MovementTracker::handle_version(ValveVersion version, ControllerRecord& rec
   const ValveVersion known = record.valve.version;
   // After a move, another pump has served it, even if it has no standby.
   const bool was_moved = record.is_valve_in_doubt && !record.is_doubt_from_boot;
-  if (known != ValveVersion{} && known.boot != version.boot && (is_absent_ || was_moved)) {
+  if (known != ValveVersion{} && known.boot != version.boot && (absent_until_ || was_moved)) {
+    const bool has_earlier_gap = record.has_lost_movements || record.has_unobserved_restart;
     (was_moved ? record.has_lost_movements : record.has_unobserved_restart) = true;
     record.history_gap_at.reset();
+    if (!was_moved && !has_earlier_gap)
+      record.history_gap_at = std::min(*absent_until_, context_.clock.get_time());
   }
-  is_absent_ = is_boot_unknown_ = false;
+  absent_until_.reset();
+  is_boot_unknown_ = false;
 }
 
 void MovementTracker::handle_closed_version(ValveVersion version, ControllerRecord& record) {

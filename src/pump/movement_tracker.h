@@ -16,7 +16,9 @@ class MovementTracker {
       : context_(context), writes_(writes), controller_(controller), sender_(sender) {}
 
   /// Another pump may have served the controller since its last segment.
-  void record_absence() { is_absent_ = true; }
+  void record_absence() { absent_until_ = kNever; }
+  /// The pump hears controllers again, so each failover that its outage has caused ends.
+  void end_absence();
   void start_session() { is_boot_unknown_ = true; }
   /// Follows each authenticated segment.
   void handle_contact(ControllerRecord& record);
@@ -41,8 +43,11 @@ class MovementTracker {
   GroupCommit& writes_;
   NodeId controller_;
   ValveSender& sender_;
-  /// Set until the pump hears a boot of the controller that it has known before.
-  bool is_absent_ = true;
+  /// Until when another pump may have closed the valve. Empty once the pump hears a boot of the
+  /// controller that it has known before.
+  std::optional<Instant> absent_until_ = kNever;
+  /// ControllerRecord::highest_counter at the last handle_contact().
+  std::optional<std::uint16_t> contact_counter_;
   /// This session has not shown a version yet.
   bool is_boot_unknown_ = false;
   bool has_unlisted_movement_ = false;

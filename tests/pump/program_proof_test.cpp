@@ -118,6 +118,21 @@ TEST_F(ProgramProofTest, RollbackWithinAFailoverDoesNotHideAStandbysClose) {
   EXPECT_FALSE(try_run_open());
 }
 
+TEST_F(ProgramProofTest, MessageBeforeTheFirstPageDoesNotHideARollbackWithinAFailover) {
+  fail_over();
+  const Disk image = controller.disk;
+  close_at_standby();
+  replace_disk(controller, image);
+  pump.restart_node();
+  path.unreachable_ids = {};
+  path.settings.drop_filter = [is_first = true](const Datagram& datagram) mutable {
+    return datagram.destination == kPumpId && datagram.has_type(SegmentType::kUpControl) &&
+           std::exchange(is_first, false);
+  };
+  deliver_readings(1);
+  EXPECT_FALSE(try_run_open());
+}
+
 // Known issue: a pump that keeps hearing controllers cannot tell that one of them has failed over.
 TEST_F(ProgramProofTest, RollbackWithinAnUnnoticedFailoverHidesAStandbysClose) {
   path.settings.drop_filter = drop_downward;
