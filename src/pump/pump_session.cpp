@@ -272,10 +272,6 @@ void PumpSession::record_owner_role() {
 }
 
 void PumpSession::handle_page(const InventoryPage& page, const ClockSample& clock) {
-  if (!page.has_earlier_session && page.number > record_->readings.request.page_number &&
-      record_->readings.last_ordered != MessageId{}) {
-    record_->disk_lost_at = context_.wall_clock.get_wall_time();
-  }
   receiver_->handle_page(page, clock);
   const RangeRequest& request = record_->readings.request;
   // The controller then knows the whole request from the position.

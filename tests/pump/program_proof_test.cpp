@@ -119,16 +119,19 @@ TEST_F(ProgramProofTest, RollbackWithinAFailoverDoesNotHideAStandbysClose) {
 }
 
 TEST_F(ProgramProofTest, MessageBeforeTheFirstPageDoesNotHideARollbackWithinAFailover) {
+  const Datagram message = *std::ranges::find_if(path.history, [](const Datagram& datagram) {
+    const auto header = parse_up_header(datagram.bytes);
+    return datagram.destination == kPumpId && header && header->is_message();
+  });
   fail_over();
   const Disk image = controller.disk;
   close_at_standby();
   replace_disk(controller, image);
   pump.restart_node();
   path.unreachable_ids = {};
-  path.settings.drop_filter = [is_first = true](const Datagram& datagram) mutable {
-    return datagram.destination == kPumpId && datagram.has_type(SegmentType::kUpControl) &&
-           std::exchange(is_first, false);
-  };
+  path.history.clear();
+  while (path.count_segments(SegmentType::kHelloReply) == 0) run_for(10ms);
+  pump.handle_datagram(message);
   deliver_readings(1);
   EXPECT_FALSE(try_run_open());
 }
