@@ -29,12 +29,6 @@ void record_revoked_count(const NodeIdSet& revoked_ids, Site& site) {
     site.revoked_count_at_issue = to_revoked_count_at_issue(revoked_ids.size());
 }
 
-/// Every pump gets the day of the first, so that no later identity makes the farm appear new.
-std::uint16_t choose_issue_day(const std::vector<Site>& sites, CalendarTime time) {
-  const auto pump = std::ranges::find(sites, Role::kPump, &Site::role);
-  return pump == sites.end() ? to_issue_day(time) : pump->issue_day;
-}
-
 }  // namespace
 
 SiteRegistry::SiteRegistry(std::vector<Site> sites, NodeIdSet revoked_ids,
@@ -187,8 +181,6 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry, bool is_successor) 
   if (is_new) {
     Site new_site{.id = entry.id, .role = entry.role, .public_key = entry.public_key};
     record_revoked_count(revoked_ids_, new_site);
-    if (entry.role == Role::kPump)
-      new_site.issue_day = choose_issue_day(sites_, relocation_time_.clock);
     sites_.push_back(std::move(new_site));
   }
   Site& site = sites_[index->second];

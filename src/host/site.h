@@ -66,8 +66,6 @@ struct Site {
   std::vector<FormerSite> former_sites;
   /// Pumps only: the number of ids that were revoked before `id` was issued.
   std::uint16_t revoked_count_at_issue = 0;
-  /// Pumps only: see Identity::issue_day.
-  std::uint16_t issue_day = 0;
   /// The pumps that the roster gave this site earlier. The installed identity may still name one.
   std::vector<NodeId> former_pump_ids;
   /// The device is revoked, and the roster no longer has the site. Its block does not wait for it.
@@ -97,12 +95,6 @@ bool is_site_name(std::string_view text);
 /// Site::revoked_count_at_issue is a lower bound, so it may saturate.
 inline std::uint16_t to_revoked_count_at_issue(std::size_t revoked_count) {
   return static_cast<std::uint16_t>(std::min<std::size_t>(revoked_count, UINT16_MAX));
-}
-
-/// Returns the Site::issue_day for `time`, which is 0 outside the years 1970 to 2149.
-inline std::uint16_t to_issue_day(std::chrono::system_clock::time_point time) {
-  const auto day = std::chrono::floor<std::chrono::days>(time).time_since_epoch().count();
-  return std::in_range<std::uint16_t>(day) ? static_cast<std::uint16_t>(day) : 0;
 }
 
 }  // namespace fieldmesh

@@ -70,7 +70,6 @@ Site read_site(const auto& json) {
             .is_solar = json.value("solar", false),
             .is_spare = json.value("spare", false),
             .revoked_count_at_issue = json.value("revoked_count", std::uint16_t{0}),
-            .issue_day = json.value("issue_day", std::uint16_t{0}),
             .former_pump_ids = read_node_ids(json, "former_pump_ids"),
             .is_retired = json.value("retired", false),
             .standby_ids = read_node_ids(json, "standby_ids"),
@@ -115,7 +114,6 @@ void to_json(Json& json, const Site& site) {
   if (site.is_out_of_service) json["out_of_service"] = true;
   if (site.is_retired) json["retired"] = true;
   if (site.revoked_count_at_issue != 0) json["revoked_count"] = site.revoked_count_at_issue;
-  if (site.issue_day != 0) json["issue_day"] = site.issue_day;
   for (const FormerSite& former : site.former_sites) {
     Json entry{{"id", former.device},
                {"site", former.name},
