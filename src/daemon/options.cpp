@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "client/protocol.h"
+#include "daemon/toml_config.h"
 #include "host/command_line.h"
 #include "host/result.h"
 #include "host/signed_update.h"
@@ -86,6 +87,7 @@ tl::expected<DaemonOptions, int> parse_options(int argument_count, char** argume
   app.set_version_flag("--version", "fieldmeshd " FIELDMESH_VERSION);
   app.set_config("--config", "", "TOML file of options; the command line takes precedence")
       ->type_name("FILE");
+  app.config_formatter(std::make_shared<TomlConfig>());
   app.allow_config_extras(CLI::config_extras_mode::error);
   app.add_option("--identity", options.identity_path, "Identity file from `fieldmesh provision`")
       ->type_name("FILE")

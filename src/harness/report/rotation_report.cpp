@@ -88,9 +88,11 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
   };
 
   Json lockout_s;
+  Json has_lockout_answer;
   if (const auto& answers = measurements.lockout_answers) {
-    lockout_s = round_to_digits(
-        evidence.get_elapsed_s(start, find_lockout_time(evidence.run, *trace.step, *answers)), 3);
+    const ScenarioTime answer_time = find_lockout_time(evidence.run, *trace.step, *answers);
+    lockout_s = round_to_digits(evidence.get_elapsed_s(start, answer_time), 3);
+    has_lockout_answer = answer_time != kMaxTime;
   }
 
   const ScenarioTime window_end = start + kLatencyWindow;
@@ -105,6 +107,7 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
           {"first_agreement_s", summarize_distribution(first_agreement_delays)},
           {"retirement_s", summarize_distribution(retirement_delays)},
           {"lockout_s", lockout_s},
+          {"has_lockout_answer", has_lockout_answer},
           {"frames_per_node", divide_by_nodes(cost.frame_count)},
           {"frames_by_type", cost.frame_counts_by_type},
           {"airtime_ms_per_node", divide_by_nodes(cost.airtime_ms)},

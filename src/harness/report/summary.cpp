@@ -14,19 +14,25 @@ double get_number(const Json& json, const char* pointer) {
 
 std::string get_text(const Json& json, const char* key) { return json.at(key); }
 
+std::string format_lockout(const Json& rotation) {
+  const Json& lockout = rotation.at("lockout_s");
+  if (lockout.is_null()) return "";
+  return rotation.at("has_lockout_answer").get<bool>()
+             ? fmt::format("; lockout after {:.2f} s", lockout.get<double>())
+             : fmt::format("; no lockout answer in {:.2f} s", lockout.get<double>());
+}
+
 std::string format_rotation(const Json& rotation) {
   const Json& charge = rotation.at("charge_mc_per_node");
-  const Json& lockout = rotation.at("lockout_s");
   return fmt::format(
-      "{} at {} s: {} of {} nodes adopted, the last after {:.2f} s ({} hops, floor {:.2f} s), "
+      "{} at {} s: {} of {} nodes adopted, the last after {:.2f} s ({} hops), "
       "per node {:.2f} frames, {:.1f} ms of airtime and {}{}",
       get_text(rotation, "trigger"), get_number(rotation, "/at_s"),
       get_number(rotation, "/adopted_count"), get_number(rotation, "/eligible_count"),
       get_number(rotation, "/adoption_s/max"), get_number(rotation, "/max_hop_count"),
-      get_number(rotation, "/floor_s"), get_number(rotation, "/frames_per_node"),
-      get_number(rotation, "/airtime_ms_per_node"),
+      get_number(rotation, "/frames_per_node"), get_number(rotation, "/airtime_ms_per_node"),
       charge.is_null() ? "an unknown charge" : fmt::format("{:.2f} mC", charge.get<double>()),
-      lockout.is_null() ? "" : fmt::format("; lockout after {:.2f} s", lockout.get<double>()));
+      format_lockout(rotation));
 }
 
 /// Lists the activities by falling value, down to a fiftieth of the largest.

@@ -57,6 +57,7 @@ def test_only_a_device_that_was_already_silent_is_not_waited_for(
         assert rotation["adoption_s"]["max"] < rotation["lockout_s"] < 5
     else:
         assert rotation["lockout_s"] == pytest.approx(report["end_s"] - 100, abs=0.001)
+        assert rotation["has_lockout_answer"] is False
 
 
 def test_history_does_not_delay_the_answer(run_fieldmesh, tmp_path):
@@ -66,6 +67,7 @@ def test_history_does_not_delay_the_answer(run_fieldmesh, tmp_path):
     (rotation,) = json.loads(run_fieldmesh("sim", path, "--json").stdout)["rotations"]
 
     assert rotation["adoption_s"]["max"] < rotation["lockout_s"] < 5
+    assert rotation["has_lockout_answer"] is True
 
 
 def test_summaries_cross_a_long_strip_faster_than_its_relays_sleep(run_fieldmesh, tmp_path):
