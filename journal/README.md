@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its day;
-the [manual](../README.md#documentation) describes today's. A `.patch` beside an entry is a rejected design. [Bug records](bugs/README.md) are listed separately.
+the [manual](../README.md#documentation) describes today's. A `.patch` beside an entry is a rejected design, and one in `reproduction-patches/` adapts a bug's script to a change of behaviour. [Bug records](bugs/README.md) are listed separately.
 
 ## Background and measurements
 
@@ -15,6 +15,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [Where the store, the tests and the code for old files live](source-layout.md)
 - [What a report may leave out](report-figures.md)
 - [The district: three storms, and what is still missed](district.md)
+- [Protocol version 8 is in the labels](protocol-version-8.md)
 
 ## Orders, keys and the lockout
 
@@ -43,6 +44,9 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [Where the lockout answer's seconds went](lockout-speed.md)
 - [Where the time of a rotation goes](where-the-time-goes.md)
 - [Keeping the mesh awake for the confirmations](awake-mesh.md)
+- [A final lockout answer needs proof](lockout-proof.md)
+- [Summaries that do not answer congestion with more traffic](summary-backlog.md)
+- [The authority runs the node's code before it signs](node-model.md)
 
 ## Radio, links and battery
 
@@ -96,6 +100,9 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [A year of commands](command-history.md)
 - [Irrigation programs](irrigation-programs.md)
 - [Settings](settings.md)
+- [What a program's open must prove](run-proof.md)
+- [Coverage and alarms across clock steps](coverage-across-clock-steps.md)
+- [Making room in a log after any number of failed attempts](making-room.md)
 
 ## Firmware
 
@@ -104,6 +111,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [Running and measuring the Cortex-M4 image in CI](firmware-costs.md)
 - [Making room in the controller's image](firmware-size.md)
 - [Updates over the air](updates-over-the-air.md)
+- [What proves that an installer has run](installer-outcomes.md)
 
 ## Authority, daemon and station
 
@@ -121,6 +129,8 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [Coverage, gaps and exports in the station](coverage-in-the-station.md)
 - [Every start begins a range of cursors](cursor-range-at-every-start.md)
 - [A command for restores](restore-command.md)
+- [Checksums of rows in `station.db`](row-checksums.md)
+- [When one backup holds another](backup-containment.md)
 
 ## Simulator and checks
 

@@ -30,13 +30,16 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A cancel ran again, or took effect although it failed](cancel-not-atomic.md)
 - [A cancel replaced the close that it withdrew](cancel-repeats-earlier-close.md)
 - [A retried cancel withdraws later commands after a lost pump disk](cancel-retry-after-lost-pump-disk.md)
+- [A cancelled image was installed](cancelled-image-installed.md)
 - [The catch-up stalled on covered orders](catch-up-stalls-on-covered-orders.md)
 - [Review of the tests that changed since 0.2.0](changed-tests-review.md)
 - [The harness's checks hid lost readings](checks-hid-lost-readings.md)
 - [A restart of the station ended `clock_wrong`](clock-alarm-lost-on-restart.md)
 - [The check of a clock sample doubled the late messages of strips](clock-sample-delays-first-readings.md)
+- [Setting the clock ended the loss alarms](clock-step-ends-loss-alarms.md)
 - [A step back of the clock extended `expires_us`](clock-step-extends-expiry.md)
 - [A step back of the pump's clock hid `overdue`](clock-step-hides-overdue.md)
+- [A clock step widened a complete interval](clock-step-widens-complete-interval.md)
 - [A pump restart hid a cloned identity](clone-missed-after-restart.md)
 - [A pump showed an open valve as `closed` after a loan](closed-after-a-loan.md)
 - [A lender showed its own closing time after a loan](closing-time-after-a-loan.md)
@@ -47,6 +50,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A command stayed `stored` for good](command-stays-stored.md)
 - [Commands failed after a change of pump by identity file](commands-after-identity-change.md)
 - [Commands that waited in a paused station ran late and out of order](commands-that-waited-in-the-station.md)
+- [A `#` in `--config` started a pump on an empty directory](config-cut-at-hash.md)
 - [The console and the station disagreed on the members of a block](console-block-case-folding.md)
 - [The console never confirmed the close of a block](console-block-close-never-confirmed.md)
 - [After one open without an answer, the console never opened that block again](console-block-never-opens-again.md)
@@ -62,6 +66,8 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A controller's socket once refused connections](controller-socket-refused-once.md)
 - [A power loss took the database of a pump that had started from a copy](copied-directory-is-not-synced.md)
 - [A corrected site name merged two sites for good](corrected-name-merges-sites.md)
+- [A corrupt anchor made send times 4,096 s early](corrupt-anchor-shifts-send-times.md)
+- [A corrupt order of a closed duty key returned as evidence](corrupt-duty-order-returns-as-evidence.md)
 - [Two corrupt ledger copies give a borrower's readings to its lender](corrupt-ledger-names-wrong-pump.md)
 - [A corrupt record or page header lost messages in silence](corrupt-message-skipped-in-silence.md)
 - [A corrupt or refused order lost its effect](corrupt-or-refused-order-is-forgotten.md)
@@ -70,40 +76,54 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A cut-off pump's API kept answering "Yes"](cut-off-pump-says-yes.md)
 - [A stall of the daemon dropped waiting MQTT commands](daemon-stall-drops-mqtt-commands.md)
 - [A damaged page of a minor table stopped the pump](damaged-auxiliary-table-stops-pump.md)
+- [Readers took a damaged inbox for data](damaged-inbox-read-as-data.md)
+- [One damaged page stopped the readings of all controllers](damaged-page-stops-all-readings.md)
 - [One damaged page stopped every close, or ended the daemon](damaged-page-stops-close.md)
+- [A damaged position made readers skip messages](damaged-position-skips-readings.md)
+- [One bit of a controller's record took the pump's key](damaged-record-takes-pumps-key.md)
 - [A valve command read freed memory](dangling-method-reference.md)
 - [Dead valves delayed the rest of their block](dead-valves-delay-block.md)
 - [Closes for dead valves made the pump refuse every open](dead-valves-fill-queue.md)
 - [The deadline check ignored the overload of a reading's former pump](deadline-before-a-move.md)
 - [The deadline check exempted more than the promises do](deadline-exemptions.md)
+- [A migration that waited for space blocked a large pump](deferred-migration-blocks-pump.md)
 - [A delayed open was stored after a later close](delayed-open-overrides-close.md)
 - [A delayed stream request shifted the send times of a whole backlog](delayed-request-shifts-send-times.md)
 - [A test of the descriptor limit timed out under load](descriptor-test-races-the-start.md)
 - [The loss of a log's whole newest page was not reported](destroyed-newest-page.md)
 - [A short pump outage hid a low battery and `key_contested`](device-report-lost.md)
 - [A downgrade misread new records](downgrade-misreads-new-records.md)
+- [A run that watered nothing is complete](dry-run-is-complete.md)
 - [Two late datagrams stopped a node's transmitter](duplicate-datagram-stops-transmitter.md)
+- [Four faults around duty keys](duty-key-bookkeeping.md)
 - [A duty order that crosses a delegation was lost without an alarm](duty-order-crosses-delegation.md)
+- [Two duty orders with one id split the mesh](duty-orders-with-one-id.md)
 - [The readings of a controller's earlier disk were lost without a gap](earlier-disk-without-gap.md)
 - [A restart soon after an order lost the record of its ids](early-restart-forgets-corrupt-order.md)
 - [A lender's open runs after the borrower's close if no node in range knows of the loan](emptied-controller-forgets-loan.md)
 - [An emptied pump ignored most proofs of its loss](emptied-pump-ignores-proof.md)
 - [`valve open --block ""` opened the valves of the block `-`](empty-block-name-opens-valves.md)
+- [An empty disk was reported as restored](empty-disk-reported-as-restored.md)
 - [`--request-id= --wait` took `--wait` for the id](empty-option-takes-next-argument.md)
 - [An empty `--output` wrote the identities into the current directory](empty-output-directory.md)
 - [`provision -o ''` wrote secret identities into the current directory](empty-path-option.md)
+- [An empty pump served a thief in a farm's first 7 days, and so did one with only revoked controllers](empty-pump-always-waits.md)
 - [A pump with an empty disk said "Yes" before it learned of a spare](empty-pump-says-yes-too-early.md)
 - [A pump with an empty or rolled-back disk served a thief](empty-pump-serves-thief.md)
+- [With over 32 pumps, routes to dead ones counted to infinity](evicted-route-counts-to-infinity.md)
 - [A controller's inbox lost valve commands at a restart](evicted-valve-commands.md)
+- [The example device never got past a lost message](example-never-passes-inbox-gap.md)
 - [An incremental export skipped readings after a restore](export-after-restore-skips-readings.md)
 - [An export by site and time took minutes after a controller had moved](export-of-former-site-hangs.md)
 - [`export --after` gave an SQL error on a pruned backup of 0.2.0](export-of-pruned-released-backup.md)
 - [`export` refused the backups of both releases](export-refuses-released-backup.md)
 - [A backup of version 0.1.0 could not be exported from read-only media](export-writes-beside-first-backup.md)
+- [`export --irrigation` and `coverage` refused backups of 0.1.0 to 0.3.0](exports-refuse-older-backups.md)
 - [Retries on a dead link used up the budget for route requests](failed-requests-use-budget.md)
 - [A failed sync made later commits non-durable](failed-sync-then-power-loss.md)
 - [A wipe that failed twice left an earlier key on flash](failed-wipe-waits-for-next-key.md)
 - [An applied close was `refused`, and a delivered message had `delivery: none`](failed-write-hides-delivery.md)
+- [A node was `running` an image that it never installed, and counts were false](false-image-states.md)
 - [`readings_lost` claimed losses that the pump could not know of](false-readings-lost-alarm.md)
 - [field_device.py exited with the actuator on if its first write failed](field-device-exits-at-start.md)
 - [The example client left the actuator on](field-device-leaves-actuator-on.md)
@@ -139,6 +159,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A close was dropped as a duplicate of a block's command](group-request-id-collision.md)
 - [A heal after many large orders misses its 60 s](heal-after-many-orders-is-late.md)
 - [The table of heard devices dropped ids in silence](heard-device-limit.md)
+- [Past 250 ids of duty keys, the root's order did not bring the key back](held-duty-ids-refuse-order.md)
 - [A pump below its reserve called a running open `cancelled`](held-record-cancels-open.md)
 - [A moved controller's first hello was discarded by relays](hello-discardable-after-a-move.md)
 - [Relays dropped the hello of a restarted controller as a duplicate](hello-dropped-as-duplicate.md)
@@ -146,26 +167,34 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [An identity for another pump that is installed at the upgrade copies the log](identity-change-at-upgrade.md)
 - [An unused route could stay on a cycle](idle-route-cycle.md)
 - [`submit` succeeded for a return that the nodes ignored](ignored-return-succeeds.md)
+- [A firmware image reached a revoked node](image-overtakes-revocation.md)
 - [`fieldmesh inbox` ignored `--timeout`](inbox-ignores-timeout.md)
 - [A client that resumed from its cursor missed acknowledged messages](inbox-resume-skips-messages.md)
+- [A reader from a lost disk passed pruned messages unnoticed](inbox-skips-pruned-after-lost-disk.md)
 - [After 64 commands without effect, the pump closed a running valve](ineffective-commands-hide-position.md)
 - [A forgery penalty passed to the next neighbour](inherited-forgery-penalty.md)
 - [An unreported insider stops the traffic of honest nodes](insider-sinkhole.md)
 - [An interrupted `cluster up` blocked its directory](interrupted-cluster-up.md)
+- [Interrupted evictions filled a controller's control log for good](interrupted-eviction-fills-log.md)
 - [An expired open hid `irrigation_interrupted`](interruption-alarm-hidden.md)
 - [A pump without a key said that it had sent a close](keyless-pump-claims-close.md)
+- [Each kill during a file's replacement left a temporary file](killed-writes-leave-temporary-files.md)
 - [Late answers to order requests were dropped](late-answers-dropped.md)
 - [Messages are late on long lossy strips](late-messages-on-strips.md)
 - [A new command cleared `overdue`](later-command-clears-overdue.md)
 - [A lender failed untransmitted messages after a loan](lender-fails-messages-after-loan.md)
 - [A pump without the move order showed `closed` for an open valve](lender-without-order-shows-closed.md)
+- [The limit on open valves miscounts](limit-miscounts.md)
 - [A link waited for minutes after a long partition](link-after-long-partition.md)
 - [Insiders could leave a link with two keys](link-keeps-different-keys.md)
 - [A pump blocked a listed relay while its other controllers were lent](listed-relay-blocked-during-loan.md)
 - [The end of a loan failed the wrong commands](loan-end-fails-commands.md)
+- ["All reachable" called running devices silent](lockout-excuses-running-devices.md)
 - [The lockout answer forgot devices that it had counted](lockout-forgets-heard-devices.md)
 - [The lockout answer forgot a spare pump](lockout-forgets-spare-pump.md)
+- [Late answers, shifted times and lost evidence around `lockout`](lockout-minor-answers.md)
 - [`lockout` printed a JSON exception for a daemon of 0.2.0](lockout-of-older-daemon.md)
+- ["Yes" while a controller still obeyed a revoked pump](lockout-omits-device.md)
 - [A lockout test cut the farm before every pump had seen it](lockout-test-cuts-too-early.md)
 - [Wrong lockout answers from old tables and old disks](lockout-wrong-answers.md)
 - [`lost_messages_total` could decrease](lost-messages-counter-decreases.md)
@@ -174,18 +203,23 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Lost readings had no gap, or too small a count](lost-readings-without-gap.md)
 - [A low or failing disk stopped handshakes, and with them commands](low-disk-stops-commands.md)
 - [Four malformed requests got a wrong answer](malformed-requests-accepted.md)
+- [A request without backoff slots aborted the sanitizer build of the medium](medium-backoff-clamp.md)
 - [The medium's socket was connected only once](medium-socket-connected-once.md)
+- [A merged export took an outdated site list](merge-takes-outdated-site-list.md)
+- [Merged periods shared readings, or read all history](merged-periods-share-readings.md)
 - [A retried message arrived twice after a lost pump disk](message-retry-after-lost-pump-disk.md)
 - [A message or close that is retried at another pump runs again](message-retry-at-another-pump.md)
 - [A loan that the controller missed dropped its close](missed-loan-drops-close.md)
 - [A missing site list stopped the packaged station](missing-site-list-stops-station.md)
 - [A mistaken `replace` could not be withdrawn](mistaken-replacement.md)
 - [A move copied old readings to another pump](move-copies-old-readings.md)
+- [`--moved-at` changed the dates of other sites' moves](moved-at-redates-other-moves.md)
 - [A backlog on a narrow link blocked MQTT commands](mqtt-backlog-blocks-close.md)
 - [A large MQTT response ended the connection](mqtt-large-response-ends-connection.md)
 - [MQTT lost readings in a broker crash](mqtt-loses-readings-in-broker-crash.md)
 - [The bridge made no progress under commands or over short connections](mqtt-readings-make-no-progress.md)
 - [`state/conn` stayed `online` after a power loss](mqtt-state-stays-online.md)
+- [A fault of the node failed a good image, and a bad image or serial stopped updates](node-fault-fails-image.md)
 - [Upgraded nodes delivered nothing over a medium of 0.2.0](old-medium-carries-nothing.md)
 - [An old open runs again after a lost pump disk](old-open-id-runs-again.md)
 - [A backup's two stores beside the pump's own `node.json` served a thief](older-stores-serve-thief.md)
@@ -194,6 +228,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [An open ran after another pump's close was confirmed](open-outlives-a-loan.md)
 - [A number with a leading zero was read as octal](options-read-as-octal.md)
 - [Three commands signed something else than they said](orders-signed-less-than-stated.md)
+- [No final key followed a take-over, a withdrawal or the only pump's replacement](orders-without-final-key.md)
 - [A gap in the outbox cost a scan for each missing number](outbox-gap-scanned-for-each-number.md)
 - [The outbox held less than ten hours](outbox-short-of-ten-hours.md)
 - [An outdated authority's moves were ignored, or ended other moves](outdated-authority-moves.md)
@@ -206,17 +241,22 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [The package's units broke a restore, and an upgrade started a stopped node](package-restore-and-upgrade.md)
 - [Commands did not find the site list under the systemd units](packaged-site-list-not-found.md)
 - [A byte order mark became part of the passphrase](passphrase-file-with-byte-order-mark.md)
+- [A pause leaves water running, or comes late](pause-leaves-valve-open.md)
 - [An open that waited in a paused broker ran after its expiry](paused-broker-hides-wait.md)
+- [A paused pump dated an old contact as new](paused-pump-dates-old-contact-as-new.md)
 - [An original directory was taken for a restored copy](permissions-taken-for-restore.md)
 - [Concurrent pings made the daemon refuse closes](pings-refuse-closes.md)
 - [A POST ignored its query](post-ignores-query.md)
+- [Silent valves keep a program from opening the others](program-opens-one-at-a-time.md)
 - [A rerun of `provision` did not complete an interrupted run](provision-rerun.md)
 - [`prune` deleted readings that were seconds old](prune-deletes-new-readings.md)
 - [The socket's `prune` deleted unread messages after a restore](prune-with-cursor-from-before-restore.md)
+- [Pruning deleted recent commands and readings after a wrong clock](pruning-trusts-dates.md)
 - [A pump kept blocking devices whose orders were never submitted](pump-blocks-listed-devices-for-ever.md)
 - [A pump's rolled-back image drops an undelivered close](pump-image-drops-close.md)
 - [A light pump's packets waited behind the backlog of another pump](pumps-share-a-flow.md)
 - [A retried close ran again if it was queued behind another close](queued-close-retries-run-again.md)
+- [A read error at a pump's start reused cursors](read-error-reuses-cursors.md)
 - [A reader during a restore's first start made a later crash close the open valves](reader-repeats-restore.md)
 - [A reading that is in flight at a move reaches both pumps](reading-in-flight-at-a-move.md)
 - [A revoked borrower's readings were lost without a gap](reading-overtakes-audit-of-revoked-pump.md)
@@ -230,10 +270,12 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [`recover` repeated a site's withdrawals in the wrong order](recovery-withdraws-out-of-order.md)
 - [`pump_refill` required a refill without a path](refill-check-without-a-path.md)
 - [The refill of a restored pump ended an opening from after the restore](refill-ends-later-opening.md)
+- [A refill lost the send times of the oldest readings](refill-loses-oldest-send-times.md)
 - [A refill that had overtaken its audit ended without a gap](refill-overtakes-its-audit.md)
 - [Refilled readings lost their send times](refill-without-send-time.md)
 - [A refused or failed message could be delivered](refused-message-delivered.md)
 - [A valve stayed open on a controller that could not store an order](refused-order-keeps-valve-open.md)
+- [Later readings overtook one that the broker refused](refused-reading-is-overtaken.md)
 - [An open that a relay held ran after it was withdrawn](relay-holds-withdrawn-open.md)
 - [From an office, an open yielded to a close that had already ended](remote-open-yields-to-finished-close.md)
 - [A removed route was never retracted](removed-route-not-retracted.md)
@@ -244,12 +286,16 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A controller forgot its only request id](request-id-forgotten.md)
 - [A restart before the first refill made a cursor skip readings](restart-before-refill-skips-readings.md)
 - [A controller's restart forgot which messages had been read](restart-forgets-read-messages.md)
+- [A cursor skipped readings after a restore of a disk that 0.3.0 had started empty](restore-before-refill-skips-readings.md)
 - [A restored pump had no token files](restore-deletes-new-tokens.md)
+- [A restore dropped programs and files, and ran under a station](restore-drops-programs-and-files.md)
 - [A second fault of an emptied pump hid an emptied controller's loss](restore-forgets-first-contact.md)
+- [A restore forgot revocations](restore-forgets-revocations.md)
 - [One restore raises `readings_unverified` for new controllers](restore-raises-unverified-gaps.md)
 - [A restore delivered a message that had failed unsent](restore-revives-failed-message.md)
 - [A restore rolled the site list back](restore-rolls-back-site-list.md)
 - [A restored authority revoked the wrong device](restored-authority-stale-records.md)
+- [A restored authority accepted an edited site list, and activated an outdated block](restored-authority-trusts-too-much.md)
 - [A restored controller's lost readings had no gap](restored-controller-hides-gap.md)
 - [A restored controller ran an open again, or reported it as `expired`](restored-controller-repeats-open.md)
 - [Two kinds of restored copy were not detected](restored-copy-not-detected.md)
@@ -266,15 +312,23 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A revoked borrower's evicted readings raised no alarm](revoked-borrower-without-gap.md)
 - [A revoked controller kept its valve open if its own epoch was not lower](revoked-controller-ahead-keeps-valve-open.md)
 - [Two revoked controllers confirmed a restored pump](revoked-nodes-confirm-restore.md)
+- [A rollback to the end of a boot raised no alarm](rollback-to-stopped-copy-raises-no-alarm.md)
 - [`4.900` metres was read as 4.9](roster-ambiguous-period.md)
+- [Ordinary roster edits split a history, chose the wrong pump or were refused](roster-edits.md)
+- [Scheduled backups deleted the only copy of readings and commands](rotation-deletes-only-copy.md)
 - [A rotation hid that a pump's flash was older than its database](rotation-hides-old-flash.md)
 - [32 requests for the rotation's progress made closes fail](rotation-requests-block-close.md)
 - [The answer to a route request waited behind background frames](route-answers-deferred.md)
 - [Removed routes delayed route requests](route-table-growth.md)
 - [Devices above a table's header were dropped](rows-above-the-header.md)
+- [A program opens a valve after a close](run-undoes-close.md)
+- [Controllers never found a far pump](searches-and-routes-share-a-table.md)
 - [A second restore of `station.db` refused to start](second-restore-refuses-to-start.md)
 - [Send times were wrong by the length of a pump's restart](send-time-after-pump-restart.md)
+- [A send time was minutes outside its bound](send-time-outside-its-bound.md)
 - [`service.db` stopped backups and pruning](service-database-stops-tools.md)
+- [New readings waited for a whole unordered refill](short-unordered-ranges-delay-readings.md)
+- [The authority signed a move that no node could store](signed-move-overflows-log.md)
 - [Sessions of departed neighbours blocked new links](silent-sessions-block-links.md)
 - [Opening block B also opened block B'](similar-blocks-open-together.md)
 - [A query by site got `cursor_pruned` although none of its readings was pruned](site-cursor-refused-after-prune.md)
@@ -290,17 +344,25 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Spoofed key offers suppressed real ones](spoofed-offers.md)
 - [A stall after a restore was caused by the test's frame tap](stall-caused-by-frame-tap.md)
 - [A stalled export kept the daemon from starting with a new database](stalled-export-blocks-new-database.md)
+- [In a saturated yard, a controller's only next hop waited behind every new link](stalled-uplink-starves.md)
 - [A stalled write opened the valve after the expiry](stalled-write-opens-late.md)
 - [A close at a standby is dropped when the controller returns first](standby-close-is-dropped.md)
+- [A standby's restart closes valves, and a cancel withdraws its close](standby-restart-closes-valve.md)
+- [Controllers used other standbys than the authority showed](standbys-differ-from-authority.md)
+- [A start is skipped, hidden or late](start-is-skipped.md)
 - [The station dropped the id of a cancel](station-drops-cancel-id.md)
 - [`storage_error` outlasted the fault](storage-error-outlasts-fault.md)
 - [A repeated submit named a neighbour without the order](submit-names-stale-replica.md)
+- [A replacement inherited `out_of_service`](successor-inherits-out-of-service.md)
 - [A replaced pump's successor reused its cursors](successor-reuses-cursors.md)
+- [A simulation's summary showed the end of the run as a lockout](summary-claims-lockout.md)
+- [After a power cut of many pumps, summaries saturated the mesh without end](summary-storm.md)
 - [The controller table showed a valve's stored position after a restart on a failing disk](table-ignores-unstored-doubt.md)
 - [A theft soon after a former pump's revocation raises a false `readings_lost`](theft-after-revoked-pump-claims-loss.md)
 - [Several revoked thieves delay a yard's traffic](thieves-jam-yard.md)
 - [A truncated database started, and a backup verified a damaged index](truncated-database-starts.md)
 - [A truncated site list stopped the station at every start](truncated-site-list-stops-station.md)
+- [An interrupted export looked complete over HTTP/1.0](unchunked-export-looks-complete.md)
 - [An unconfirmed pump confirmed another](unconfirmed-pump-confirms-another.md)
 - [An unconfirmed restore closed the valves at each start](unconfirmed-restore-cancels-opens.md)
 - [A copy of an unheard copy hides lost readings](unheard-copy-hides-gap.md)
@@ -311,6 +373,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Properties without a seed, and a verdict that was matched too loosely](unseeded-properties.md)
 - [A restored pump acknowledged an open that was never sent](unsent-command-acknowledged.md)
 - [A close that had overtaken the stream ran again after a lost pump disk](unstored-close-runs-again.md)
+- [A duty order that the flash refused was denied, dropped or awaited for ever](unstored-duty-order.md)
 - [An upgrade counted readings that an earlier successor had](upgrade-counts-inherited-readings.md)
 - [After an upgrade, the readings of an earlier disk were lost without a gap](upgrade-forgets-earlier-disk.md)
 - [An upgraded controller was taken for one with another disk](upgrade-looks-like-another-disk.md)
@@ -332,3 +395,4 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Withdrawing a replacement did not undo all of it](withdrawal-leaves-changes.md)
 - [The order of a wrapped log was guessed](wrapped-log-order.md)
 - [A yard under interference delivered a few readings late](yard-under-interference-is-late.md)
+- [A zeroed token file was a valid token](zeroed-token-is-accepted.md)
