@@ -6,6 +6,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [An aborted MQTT handshake made the bridge rewind as after a broker crash](aborted-mqtt-handshake-rewinds.md)
 - [`field_device.py` exited with the actuator on](actuator-write-error-ends-field-device.md)
 - [Adoption can still miss its 60 s](adoption-deadline.md)
+- [Alarms are cleared while their cause remains, dropped or repeated](alarms-clear-while-cause-remains.md)
 - [Alarms vanished while the daemon was down](alarms-vanish-while-node-is-down.md)
 - [The audit accepted an unknown open without a cause](audit-accepts-unknown-open.md)
 - [Three checks of the authority's input were wrong](authority-input-checks.md)
@@ -23,6 +24,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A borrower's commands stayed queued after the loan](borrower-keeps-commands.md)
 - [A borrower's open ran after the lender's later close](borrowers-open-after-lenders-close.md)
 - [The bridge stayed down on a full disk](bridge-down-on-full-disk.md)
+- [Any broker user can publish readings, and four minor faults](broker-user-publishes-readings.md)
 - [Bugs found while writing the named fault tests](bugs-named-tests.md)
 - [Bugs that the random campaign and the full-load runs found](bugs-random-campaign.md)
 - [Bugs from the independent review and from fuzzing](bugs-review.md)
@@ -41,6 +43,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A step back of the pump's clock hid `overdue`](clock-step-hides-overdue.md)
 - [A clock step widened a complete interval](clock-step-widens-complete-interval.md)
 - [A pump restart hid a cloned identity](clone-missed-after-restart.md)
+- [A close waits behind a file, a query or an oversized request](close-waits-behind-large-inputs.md)
 - [A pump showed an open valve as `closed` after a loan](closed-after-a-loan.md)
 - [A lender showed its own closing time after a loan](closing-time-after-a-loan.md)
 - [`closes_us` was too early](closing-time-too-early.md)
@@ -49,6 +52,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A command for another pump's controller stayed queued](command-for-foreign-controller-stays-queued.md)
 - [A command stayed `stored` for good](command-stays-stored.md)
 - [Commands failed after a change of pump by identity file](commands-after-identity-change.md)
+- [A block or a setting reports a success that it did not have](commands-report-false-success.md)
 - [Commands that waited in a paused station ran late and out of order](commands-that-waited-in-the-station.md)
 - [A `#` in `--config` started a pump on an empty directory](config-cut-at-hash.md)
 - [The console and the station disagreed on the members of a block](console-block-case-folding.md)
@@ -62,6 +66,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A refusal made the console forget an open that was still in flight](console-refusal-forgets-open.md)
 - [A second click on Close missed another client's open](console-second-close-is-duplicate.md)
 - [The console let an open run after a later close](console-sends-withdrawn-open.md)
+- [The console shows stale or wrong state](console-shows-stale-or-wrong-state.md)
 - [`inbox --after` skipped messages of a controller that had lost its disk](controller-cursor-after-lost-disk.md)
 - [A controller's socket once refused connections](controller-socket-refused-once.md)
 - [A power loss took the database of a pump that had started from a copy](copied-directory-is-not-synced.md)
@@ -177,6 +182,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [An interrupted `cluster up` blocked its directory](interrupted-cluster-up.md)
 - [Interrupted evictions filled a controller's control log for good](interrupted-eviction-fills-log.md)
 - [An expired open hid `irrigation_interrupted`](interruption-alarm-hidden.md)
+- [The irrigation record has wrong minutes, rows and requesters](irrigation-record-is-wrong.md)
 - [A pump without a key said that it had sent a close](keyless-pump-claims-close.md)
 - [Each kill during a file's replacement left a temporary file](killed-writes-leave-temporary-files.md)
 - [Late answers to order requests were dropped](late-answers-dropped.md)
@@ -185,6 +191,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A lender failed untransmitted messages after a loan](lender-fails-messages-after-loan.md)
 - [A pump without the move order showed `closed` for an open valve](lender-without-order-shows-closed.md)
 - [The limit on open valves miscounts](limit-miscounts.md)
+- [A line that lacks a full order log adopts late](line-without-full-order-log-is-late.md)
 - [A link waited for minutes after a long partition](link-after-long-partition.md)
 - [Insiders could leave a link with two keys](link-keeps-different-keys.md)
 - [A pump blocked a listed relay while its other controllers were lent](listed-relay-blocked-during-loan.md)
@@ -326,6 +333,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A second restore of `station.db` refused to start](second-restore-refuses-to-start.md)
 - [Send times were wrong by the length of a pump's restart](send-time-after-pump-restart.md)
 - [A send time was minutes outside its bound](send-time-outside-its-bound.md)
+- [Series and codecs give wrong values](series-and-codecs-give-wrong-values.md)
 - [`service.db` stopped backups and pruning](service-database-stops-tools.md)
 - [New readings waited for a whole unordered refill](short-unordered-ranges-delay-readings.md)
 - [The authority signed a move that no node could store](signed-move-overflows-log.md)
