@@ -55,3 +55,6 @@ For 30 s after it passes a warning on, a node now also queries each next hop tha
 The fault is rare: none of the seeds 21 to 260 had shown it. In the random seeds 1 to 12, 7 runs are unchanged, and the others send 9% fewer to 4% more frames. `RestartWarningTest` fails without the fix.
 
 **Open again.** Three of 20,000 random scenarios from seed 7,000,000 have such a cycle for over 30 s: 7003033, 7018947 and 7019789. They were not traced. The expected failure is `test_loop_under_interference_ends_within_30_s`.
+
+Protocol 8 changed the course of those three seeds, and none shows the cycle now. The five nodes of the first test show it in about one seed of six, if node 4 is jammed on `oqpsk-250k`.
+The expected failure runs 60 seeds of that first.

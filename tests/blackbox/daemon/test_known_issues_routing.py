@@ -33,6 +33,9 @@ event = [
   { at_s = 10, action = "restart", nodes = [3] },
 ]
 """
+JAMMED_LOOP_SCENARIO = 'radio.profile = "oqpsk-250k"' + LOOP_SCENARIO.removesuffix("]\n") + (
+    '  { at_s = 12, action = "interfere", rect = [280, 20, 320, 60], channels = [0, 1, 2, 3],'
+    " snr_db = 40, duty = 0.6, burst_ms = 0.2 },\n]\n")
 LONG_LOOP_SCENARIO = """
 warmup_s = 240
 duration_s = 120
@@ -188,7 +191,10 @@ def test_loop_beside_a_yard_ends_within_30_s(bin_directory: Path, tmp_path: Path
 
 
 @mark_known_issue("a cycle of next hops can outlast 30 s under interference")
-def test_loop_under_interference_ends_within_30_s(bin_directory: Path) -> None:
+def test_loop_under_interference_ends_within_30_s(bin_directory: Path, tmp_path: Path) -> None:
+    path = write_scenario(tmp_path, JAMMED_LOOP_SCENARIO)
+    for seed in range(1, 61):
+        check_violations(run_simulation(bin_directory, path, "--seed", seed), "routing_loop")
     for seed in (7003033, 7018947, 7019789):
         report = run_simulation(bin_directory, "--random", seed)
         check_violations(report, "routing_loop", "traffic_flows")
