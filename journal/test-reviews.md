@@ -333,3 +333,28 @@ The reviewer had written none of the product or of these tests.
 | e1eede75: the compaction of a full log tries up to four seeds | Accepted. Seed 1 still runs, every run asserts the common key, and one of them must still reject an order. Only the precondition may move to a later seed. |
 | 086f3ae2: the same limit, in the 7 days after the farm's first pump was provisioned | Accepted. By hand, a successor on a farm of 30 days waited, and stored nothing from its only neighbour. |
 | The promise check: a kill counts from its signal; an old disk and a move explain an unordered reading; a rollback may remove an undelivered close, and withdraw `missed` | The reviewer's own changes. [Round 13](promise-check.md#round-13-040) has the history behind each. |
+
+## Changes since 0.4.0
+
+These are model reviews of the 57 test files that changed from ff148ba6 to 7b462059. The reviewer had written none of the
+changes. No scenario and no scenario checker had changed. "Ordered" marks a change of behaviour that this round required.
+
+| Change | Verdict |
+| --- | --- |
+| 45a20af8: `SearchesDisplaceNoRoute...` takes the route count from the relay | **Restored.** It would have passed with no route. It requires the landmarks and the near pumps again. |
+| `test_outdated_pump.py`: the tests of dates are deleted, and an empty pump waits | Ordered. The thief's refusal is still asserted with and without a site list. **Restored:** the pump is still confirmed after a restart. |
+| `LocalMesh`, `NodeDevice`, `MeteredMesh` and the simulator confirm an empty pump; `SafeStartTest`, `QuarantineTest`, `test_daemon.py` | Ordered. The first three also confirm after a lost disk, so only the tests that opt out still show a recovery without an operator. |
+| `confirm-new-pumps.patch` | Ordered, by reading. It changes no assertion. `confirm_new_pump` leaves a pump waiting if its directory has a site list, and it has lost its disk or lacks a listed revocation. Without that file it confirms after a lost disk too, so such a script is no evidence about the wait. |
+| `FailoverTest`: 10 s between two restarts, and a failover that ends before the run | Ordered, at a cost. **Both old forms fail:** the run's open is refused, so the valve stays dry with an alarm, as `docs/programs.md` says. |
+| `FailoverTest`, `ProgramRollbackTest`: no wait for a report or a refill; the page test drops statuses | As strict. The same refusal comes sooner, and the page test also requires a reading. |
+| `program_test.cpp`, `test_failover.py`: events decide a retry, and a standby's close gives `interrupted` | Ordered. The fail-safe is now tested at the pump, by a move, and in the station only as a foreign movement. |
+| `program_checks.py`, `test_promise_check.py`, `test_programs.py` | Stricter. Two exemptions and the 30 s are gone, and `missed` never precedes `unknown`. |
+| `TrafficRecoversFromForgedSearches...` counts a packet only if a second neighbour gets one | Accepted, though it would miss a search to one neighbour. **The old form fails** on two frames, from 6 to 5 and from 5 to 12. That is one path and no flood, so the size no longer identifies a search. |
+| `lockout_answer_test.cpp`, `summary_exchange_test.cpp`, `test_lockout_memory.py`, the summary fixture | Ordered. "All reachable" takes 15 s instead of 5 s, and the earlier "Not yet" is asserted. `has_same_devices` is now the condition for a final answer. |
+| New oracle: `is_return_unobservable` | Accepted. The other pumps see the same frames as for a flat battery, and `docs/lockout.md` states the 5 minutes. It also covers a pump out of service, as that rule does. |
+| New oracle: the tolerances of `RandomReadingTest` | **Looser than the documents suggest, and the strict forms fail** on CI's seeds with clock steps. With 20 s instead of 60 s, seed 15 has a held interval that claims too much. A send time without a bound is 38 s late on that seed, where `docs/limits.md` says "seconds". Its tolerance of 10 minutes exceeds the steps of 90 s and 5 minutes, so it cannot show an error of that size. Times with a bound are checked exactly. |
+| Alarms age by uptime; `test_one_recent_date_does_not_stop_pruning` is replaced | Ordered. The limits are unchanged, and the old assertion remains for a future date. |
+| Key vectors and labels of version 8 | As strict. A separate BLAKE2b computation from `docs/links.md` gives the old and the new vectors. |
+| `sizeof(DutyLog)` may be 1,400 bytes | Accepted as the cost of keeping a refused order. |
+| Three patterns of `OrderCapacityTest` are heavy | The same assertions, but without the sanitizers. Four patterns keep them. |
+| Update tests, further columns in inserts, the truncated backup, the renamed site, the fuzz seed, the archive of 0.4.0 | As strict or stricter. The remaining files only gain tests. |

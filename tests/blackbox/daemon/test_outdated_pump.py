@@ -122,6 +122,7 @@ def test_empty_pump_without_a_site_list_waits_for_the_operator(local_mesh, run_o
     local_mesh.stop_node(PUMP)
     start_pump(local_mesh)
     run_on_node(RELAY, "send", "after the restart", "--wait", "--timeout=90")
+    assert not local_mesh.get_status(PUMP)["revocations_unconfirmed"]
 
 
 def test_pump_that_0_4_0_has_left_unconfirmed_restarts_without_the_operator(station):

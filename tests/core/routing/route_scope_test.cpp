@@ -87,6 +87,7 @@ TEST_F(RouteScopeTest, StateChangeEndsTheSearchesOfOtherNodes) {
 
 TEST_F(RouteScopeTest, SearchesDisplaceNoRouteAndTheirOverflowIsCounted) {
   const std::size_t route_count = relay.get_status().routes.size();
+  EXPECT_GE(route_count, kLandmarkCount + kNearPumpCount);
   send_searches(kMaxPumpCount);
   EXPECT_EQ(relay.get_status().routes.size(), route_count);
   EXPECT_EQ(relay.get_drop_count(DropReason::kRouteTableFull), route_count);
