@@ -12,7 +12,8 @@ if(FIELDMESH_FUZZ)
       src/harness/scenario.cpp src/harness/toml_reader.cpp
       src/station/codec_set.cpp src/station/payload_codec.cpp
       src/station/command_parser.cpp src/station/http_message.cpp src/station/service_error.cpp
-      src/station/program.cpp src/station/site_index.cpp src/pump_store/legacy_record.cpp
+      src/station/program.cpp src/station/host_time_zone.cpp src/station/site_index.cpp
+      src/pump_store/legacy_record.cpp
       tests/support/mesh/scripted_device.cpp tests/support/mesh/test_mesh.cpp
       tests/radio/test_field.cpp)
   list(TRANSFORM extra_sources PREPEND ${PROJECT_SOURCE_DIR}/)
