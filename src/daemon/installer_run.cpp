@@ -91,8 +91,13 @@ std::optional<int> wait_for_program(pid_t process_id, pid_t daemon_id,
   }
   for (int attempt = 1; !write_record(record) && attempt < kMaxRecordWriteAttemptCount; ++attempt)
     ::sleep(1);
-  // The process group has the program, its children and the supervisor.
-  if (record.outcome == Outcome::kTimedOut) ::kill(0, SIGKILL);
+  if (record.outcome == Outcome::kTimedOut) {
+    // The program starts in the supervisor's process group, but may have created its own. It has
+    // not been reaped, so `process_id` names no other process or group.
+    ::kill(process_id, SIGKILL);
+    ::kill(-process_id, SIGKILL);
+    ::kill(0, SIGKILL);
+  }
   ::_exit(0);
 }
 

@@ -103,8 +103,9 @@ def test_faults_of_the_node_do_not_fail_an_image(local_mesh, signer, run_on_node
     assert local_mesh.get_status(PUMP)["storage_error"] is None
 
 
-def test_hung_installer_is_killed_with_its_children(local_mesh, signer, run_on_node):
-    script = '{ sleep 300 & echo $! >> "runs_$node"; wait; }'
+@pytest.mark.parametrize("wrapper", ["", "timeout 300"], ids=["plain", "process_group_leader"])
+def test_hung_installer_is_killed_with_its_children(local_mesh, signer, run_on_node, wrapper):
+    script = f"exec {wrapper} sh -c 'sleep 300 & echo $! >> runs_{PUMP}; wait'"
     start_with_installer(local_mesh, PUMP, "box", script, installer_timeout=3)
     image = signer.sign_image(b"code", "box")
     for path in (image, signer.run_command("activate", image, "--all")):
