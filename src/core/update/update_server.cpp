@@ -99,8 +99,10 @@ void UpdateServer::transmit_answer(Answer answer) {
                              (kind == UpdateKind::kActivation || image.chunk_count == 0);
   if (is_withdrawal) kind = UpdateKind::kImage;
   const bool needs_turn = kind == UpdateKind::kImage && !is_withdrawal;
-  const bool is_busy =
-      kind && (!peers_.may_serve_parts(answer.peer) || (needs_turn && !admit_client(answer)));
+  // A cancellation has no content to keep from a revoked node, and a delay lets the image start.
+  const bool may_serve =
+      peers_.may_serve_parts(answer.peer) || (is_withdrawal && store_.has_cancellation());
+  const bool is_busy = kind && (!may_serve || (needs_turn && !admit_client(answer)));
   Burst frames;
   if (kind && !is_busy) add_missing_parts(answer, *kind, frames);
   if (frames.empty()) {

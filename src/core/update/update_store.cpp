@@ -51,6 +51,11 @@ std::optional<UpdateManifest> UpdateStore::read_manifest(UpdateKind kind) const 
                                      : get_slot(kind).read_manifest();
 }
 
+bool UpdateStore::has_cancellation() const {
+  const auto manifest = read_manifest(UpdateKind::kImage);
+  return manifest && manifest->content_bytes == 0;
+}
+
 bool UpdateStore::has_failed_write() const {
   return has_unstored_manifest(UpdateKind::kActivation) ||
          (has_unstored_manifest(UpdateKind::kImage) && !platform_.is_on_trial);

@@ -29,6 +29,8 @@ class UpdateStore {
   bool has_unstored_manifest(UpdateKind kind) const {
     return unstored_[to_underlying(kind)].has_value();
   }
+  /// True if the newest image is empty.
+  bool has_cancellation() const;
   /// True if only a flash error keeps a manifest unstored.
   bool has_failed_write() const;
 

@@ -274,7 +274,11 @@ void Updater::finish_step() {
 }
 
 void Updater::announce_progress(const UpdateProgress& progress) {
-  set_parts_predate_revocations(false);
+  // A pump of a newer protocol version has no witness until it has served an activation of its
+  // image, so an activation does not end the serving of that image.
+  const UpdatePosition image = progress[UpdateKind::kImage];
+  if (image != announced_progress_[UpdateKind::kImage] || image.chunk_count == 0)
+    set_parts_predate_revocations(false);
   const Instant now = environment_.get_time();
   bool has_news = now - std::exchange(progressed_at_, now) >
                   kReannouncementIntervals * peers_.get_request_interval(0);

@@ -38,7 +38,8 @@ class Updater final : public FrameSource {
   /// An order may have moved the controller to a pump that the activation names.
   void handle_state_change();
   /// True says that the stored parts are older than any revocation that the node may lack. A pump
-  /// then serves them without witnesses, until it stores another part.
+  /// then serves them without witnesses, until it stores another part. If it holds an image, the
+  /// parts of an activation do not count, and are served too.
   void set_parts_predate_revocations(bool do_predate) {
     peers_.do_parts_predate_revocations = do_predate;
   }

@@ -14,16 +14,25 @@ class UpdateServingTest : public UpdateFixture {
     device.restart_node();
     return device;
   }
-  void stage_image(NodeDevice& device) {
+  static void stage_update(NodeDevice& device, const SignedUpdate& update) {
     Updater& updater = *device.get_node().find_updater();
-    const SignedUpdate image = sign_image(mesh.authority, 1);
-    ASSERT_TRUE(updater.submit_manifest(image.manifest));
-    for (const ChunkMessage& chunk : list_chunk_messages(image))
+    ASSERT_TRUE(updater.submit_manifest(update.manifest));
+    for (const ChunkMessage& chunk : list_chunk_messages(update))
       ASSERT_TRUE(updater.submit_chunk(chunk));
   }
-  static bool has_any_part(NodeDevice& device) {
-    return device.get_node().find_updater()->get_store().get_progress() != UpdateProgress{};
+  void stage_image(NodeDevice& device) { stage_update(device, sign_image(mesh.authority, 1)); }
+  /// Activates the image of stage_image() on a node that does not exist.
+  void stage_activation(NodeDevice& device, std::uint32_t serial) {
+    stage_update(device, sign_activation(mesh.authority, serial, sign_image(mesh.authority, 1),
+                                         {{ActivationRange::Type::kNodes, NodeId{9}, NodeId{9}}}));
   }
+  void stage_cancellation(NodeDevice& device) {
+    stage_update(device, sign_image(mesh.authority, 3, /*size=*/0));
+  }
+  static UpdateProgress get_progress(NodeDevice& device) {
+    return device.get_node().find_updater()->get_store().get_progress();
+  }
+  static bool has_any_part(NodeDevice& device) { return get_progress(device) != UpdateProgress{}; }
   static bool has_image(NodeDevice& device) {
     return has_any_part(device) && device.get_node().find_updater()->get_store().is_complete();
   }
@@ -64,6 +73,60 @@ TEST_F(UpdateServingTest, RestartedPumpServesOnlyAnImageThatPredatesEachMissingR
     mesh.run_for(5min);
     ASSERT_TRUE(pump.get_pump().get_quarantine().is_active());
     EXPECT_EQ(has_any_part(stranger), start == Start::kOrdinary) << int{to_underlying(start)};
+  }
+}
+
+TEST_F(UpdateServingTest, WaitingPumpServesACancellationButNoOtherManifest) {
+  NodeDevice& pump = add_node(kMeshPumpId);
+  NodeDevice& relay = add_node(NodeId{2}, {pump.id});
+  NodeDevice& leaf = add_node(NodeId{3}, {relay.id});
+  pump.get_pump().get_quarantine().start_quarantine(/*is_restored=*/true,
+                                                    {.revoked_ids = {NodeId{9}}});
+  stage_activation(pump, 2);
+  // Without its chunks, this manifest has the position of a cancellation.
+  ASSERT_TRUE(
+      pump.get_node().find_updater()->submit_manifest(sign_image(mesh.authority, 1).manifest));
+  mesh.run_for(2min);
+  EXPECT_FALSE(has_any_part(relay));
+
+  stage_cancellation(pump);
+  mesh.run_for(30s);
+  ASSERT_TRUE(pump.get_pump().get_quarantine().is_active());
+  EXPECT_EQ(get_progress(leaf)[UpdateKind::kImage], get_progress(pump)[UpdateKind::kImage]);
+  EXPECT_EQ(get_progress(relay)[UpdateKind::kActivation], UpdatePosition{});
+}
+
+TEST_F(UpdateServingTest, RelayPassesOnACancellationFromTheFrozenLinkWithoutDelay) {
+  NodeDevice& source = add_node(NodeId{2});
+  NodeDevice& relay = add_node(NodeId{3}, {source.id});
+  NodeDevice& leaf = add_node(NodeId{4}, {relay.id});
+  mesh.should_drop = [&](const FrameHeader& header) {
+    return header.source == source.id && !is_frozen(header.type);
+  };
+  mesh.run_for(60s);
+  stage_cancellation(source);
+  mesh.run_for(kFrozenSourceTimeout / 2);
+  ASSERT_EQ(get_progress(relay), get_progress(source));
+  EXPECT_EQ(get_progress(leaf), get_progress(source));
+}
+
+TEST_F(UpdateServingTest, RestartedPumpServesALaterActivationOnlyWithAnImageThatItMayServe) {
+  enum class Start : std::uint8_t { kWithoutImage, kRestored, kOrdinary };
+  NodeDevice& pump = add_node(kMeshPumpId);
+  NodeDevice& controller = add_node(NodeId{2}, {pump.id});
+  mesh.run_for(60s);
+  // Only the frozen link works, as between two protocol versions.
+  mesh.should_drop = [](const FrameHeader& header) { return !is_frozen(header.type); };
+  for (const Start start : {Start::kWithoutImage, Start::kRestored, Start::kOrdinary}) {
+    pump.restart_node();
+    pump.get_pump().get_quarantine().start_quarantine(start == Start::kRestored);
+    if (start == Start::kRestored) stage_image(pump);
+    stage_activation(pump, 2 + to_underlying(start));
+    mesh.run_for(5min);
+    ASSERT_TRUE(pump.get_pump().get_quarantine().is_active());
+    EXPECT_EQ(get_progress(controller),
+              start == Start::kOrdinary ? get_progress(pump) : UpdateProgress{})
+        << int{to_underlying(start)};
   }
 }
 
