@@ -232,6 +232,17 @@ bool is_short_restart(const CoverageInterval& interval) {
 
 }  // namespace
 
+Duration find_clock_correction(std::span<const ReadingRange> ranges, MessageId message,
+                               const ClockStepQuery& sum_steps_since) {
+  for (const CorrectedRange& range : correct_ranges(ranges, sum_steps_since)) {
+    if (is_same_series(range.first.stream, message.stream) &&
+        range.first.sequence <= message.sequence && message.sequence < range.end) {
+      return range.correction;
+    }
+  }
+  return {};
+}
+
 std::vector<CoverageInterval> compute_coverage(std::span<const ReadingRange> ranges,
                                                const ClockStepQuery& sum_steps_since) {
   const std::vector<CorrectedRange> sorted = correct_ranges(ranges, sum_steps_since);

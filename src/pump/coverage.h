@@ -54,4 +54,9 @@ using ClockStepQuery = std::function<Duration(const ReadingRange& range)>;
 std::vector<CoverageInterval> compute_coverage(std::span<const ReadingRange> ranges,
                                                const ClockStepQuery& sum_steps_since = {});
 
+/// Returns the sum of the steps that the wall clock has made since it dated `message`, or zero if
+/// none of `ranges` has it.
+Duration find_clock_correction(std::span<const ReadingRange> ranges, MessageId message,
+                               const ClockStepQuery& sum_steps_since);
+
 }  // namespace fieldmesh

@@ -2,6 +2,7 @@
 // interval without messages.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/message.h"
@@ -36,6 +37,9 @@ HostBoot read_host_boot(WallTime now);
 
 /// Starts a run at `cursor`, unless the last run continues.
 void record_clock_run(Database& database, InboxCursor cursor, WallTime now);
+
+/// Returns the boot of the run that has `cursor`, if there is one.
+std::optional<HostBoot> find_receiving_boot(const Database& database, InboxCursor cursor);
 
 /// Newest first. Messages that were stored under schema version 2 or earlier are in no run.
 std::vector<ClockRun> load_clock_runs(const Database& database, std::size_t max_count = INT64_MAX);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "pump_store/clock_runs.h"
-
 namespace fieldmesh {
 namespace {
 
@@ -77,16 +75,18 @@ ClockSteps::ClockSteps(const Database& database) {
   std::optional<HostBoot> last_of_boot;
   for (Query query = start_span_query(database); const auto span = fetch_span(query);) {
     if (!last_of_boot || last_of_boot->id != span->boot.id) last_of_boot = span->boot;
-    spans_.emplace_back(TimeRange{span->first - kClockJitter, span->last + kUpdateInterval},
-                        last_of_boot->started_at - span->boot.started_at);
+    spans_.push_back({span->boot,
+                      {span->first - kClockJitter, span->last + kUpdateInterval},
+                      last_of_boot->started_at - span->boot.started_at});
   }
 }
 
-WallTime::duration ClockSteps::sum_steps_since(WallTime time, bool is_latest) const {
+WallTime::duration ClockSteps::sum_steps_since(WallTime time,
+                                               const std::optional<HostBoot>& boot) const {
   WallTime::duration largest{};
-  for (const auto& [times, sum] : spans_) {
+  for (const auto& [span_boot, times, sum] : spans_) {
     if (!times.contains_time(time)) continue;
-    if (is_latest) return sum;
+    if (boot && boot->has_same_clock(span_boot)) return sum;
     if (std::chrono::abs(sum) > std::chrono::abs(largest)) largest = sum;
   }
   return largest;

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "pump_store/clock_runs.h"
 #include "pump_store/inbox_query.h"
 
 namespace fieldmesh {
@@ -25,13 +26,20 @@ class ClockSteps {
   explicit ClockSteps(const Database& database);
 
   /// Returns the sum of the steps since the clock read `time`, until that boot ended. After a step
-  /// back the clock reads some times twice. The result is then for the last reading if `is_latest`,
-  /// and otherwise the largest.
-  WallTime::duration sum_steps_since(WallTime time, bool is_latest) const;
+  /// back the clock reads some times twice. The result is then for the reading by the clock of
+  /// `boot`, if there is one, and otherwise the largest.
+  WallTime::duration sum_steps_since(WallTime time, const std::optional<HostBoot>& boot) const;
 
  private:
-  /// Newest first: the times of each span, and the sum of the steps after it.
-  std::vector<std::pair<TimeRange, WallTime::duration>> spans_;
+  struct Span {
+    HostBoot boot;
+    TimeRange times;
+    /// Of the steps after it.
+    WallTime::duration sum;
+  };
+
+  /// Newest first.
+  std::vector<Span> spans_;
 };
 
 /// The times that the wall clock has shown in the last `duration`. Only the host's uptime proves

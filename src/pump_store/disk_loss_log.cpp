@@ -63,6 +63,14 @@ bool is_recent_loss(const Database& database, const DiskLoss& loss, WallTime now
   return RecentTimes(database, now, kLossAlarmDuration).contains_time(loss.updated_at);
 }
 
+void DiskLossLog::read_clock_spans(const Database& database, const PumpBatch& batch, WallTime now) {
+  is_loss_expired_ = false;
+  if (!batch.refilling_ids.empty()) first_started_at_ = find_first_start_time(database);
+  if (batch.messages.empty() || is_replaced_) return;
+  const std::optional<DiskLoss> loss = load_disk_loss(database);
+  is_loss_expired_ = loss && !is_recent_loss(database, *loss, now);
+}
+
 void DiskLossLog::write_batch(Database& database, const PumpBatch& batch, WallTime now) const {
   if (!is_replaced_ && batch.messages.empty() && batch.refilling_ids.empty() &&
       closed_valve_ids_.empty()) {
@@ -82,7 +90,7 @@ void DiskLossLog::write_batch(Database& database, const PumpBatch& batch, WallTi
     database.execute_statement("UPDATE refills SET has_lost_messages = 1 WHERE source = ?", source);
   }
   bool has_progress = !batch.refilling_ids.empty();
-  if (!has_progress && !is_recent_loss(database, *loss, now)) return;
+  if (!has_progress && is_loss_expired_) return;
   for (const InboxMessage& message : batch.messages) {
     has_progress |= count_recovered_message(database, message);
     if (reports_abandoned_opening(message, *loss, now)) mark_valve_closed(database, message.source);
@@ -120,7 +128,7 @@ void DiskLossLog::insert_loss(Database& database, WallTime now) const {
                          !database.query_integer<bool>(
                              "SELECT 1 FROM ranges WHERE detected_at_ms < ? - 1000", started_at_);
   const WallTime first_started_at =
-      is_unused ? find_first_start_time(database).value_or(started_at_) : started_at_;
+      is_unused ? first_started_at_.value_or(started_at_) : started_at_;
   database.execute_statement(
       "REPLACE INTO disk_loss (rowid, started_at_ms, updated_at_ms, last_kept_cursor,"
       "                        last_kept_at_ms, is_empty, first_started_at_ms) "

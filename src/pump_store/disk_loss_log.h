@@ -51,6 +51,9 @@ class DiskLossLog {
     return is_replaced_ || load_disk_loss(database).has_value();
   }
 
+  /// Call it before the transaction of `batch`, in which reading a damaged page would fail all
+  /// writes. Throws StoreError if `clock_spans` is damaged; write_batch() works without it.
+  void read_clock_spans(const Database& database, const PumpBatch& batch, WallTime now);
   /// Call it in the transaction of `batch`, before its ranges are written.
   void write_batch(Database& database, const PumpBatch& batch, WallTime now) const;
   /// Call it after each successful commit.
@@ -64,6 +67,9 @@ class DiskLossLog {
   WallTime started_at_;
   InboxCursor initial_cursor_;
   bool is_replaced_ = false;
+  // From read_clock_spans().
+  bool is_loss_expired_ = false;
+  std::optional<WallTime> first_started_at_;
   std::set<NodeId> closed_valve_ids_;
 };
 

@@ -257,7 +257,18 @@ std::vector<StoredMessage> query_inbox(const Database& database, const InboxFilt
   InboxFilter scan = filter;
   scan.max_count = std::min(filter.max_count, kMaxScanCount);
   while (matches.size() < filter.max_count) {
-    const std::vector<StoredMessage> messages = scan_messages(database, scan);
+    std::vector<StoredMessage> messages;
+    try {
+      messages = scan_messages(database, scan);
+    } catch (const CorruptDatabaseError&) {
+      // A shorter scan ends before the damage, and a seek skips it if it is outside `minutes`.
+      const auto bounds = std::pair(scan.after, std::min(scan.before, kCursorLimit));
+      if (!seek_next_run(database, scan, minutes)) break;
+      if (bounds != std::pair(scan.after, std::min(scan.before, kCursorLimit))) continue;
+      if (scan.max_count == 1) throw;
+      scan.max_count /= 2;
+      continue;
+    }
     for (const StoredMessage& stored : messages) {
       if (matches.size() < filter.max_count && filter.received->contains_time(stored.received_at))
         matches.push_back(stored);

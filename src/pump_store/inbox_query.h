@@ -42,6 +42,7 @@ struct InboxFilter {
 
 /// A query that continues inside `filter.received` takes no longer than one without it. Throws
 /// CorruptDatabaseError instead of returning a damaged message, or omitting or repeating one.
+/// Damage outside the minutes of `filter.received` matters only in the message that follows them.
 std::vector<StoredMessage> query_inbox(const Database& database, const InboxFilter& filter);
 /// Returns those of `cursors` that exist, in any order.
 std::vector<StoredMessage> load_messages(const Database& database,

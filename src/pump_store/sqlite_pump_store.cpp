@@ -93,6 +93,8 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   // Outside the transaction, so that a damaged table stops no command.
   bool is_span_due = false;
   try_store_access([&] { is_span_due = is_clock_span_due(database_, clock_.get_wall_time()); });
+  try_store_access(
+      [&] { disk_loss_log_.read_clock_spans(database_, batch, clock_.get_wall_time()); });
   const bool includes_range = !is_range_table_damaged_ || !batch.messages.empty();
   std::optional<std::size_t> uncertain_count_before;
   try {

@@ -9,6 +9,7 @@ namespace fieldmesh {
 namespace {
 
 void append_split_interval(CoverageInterval interval, const PrunedPrefixes& prefixes,
+                           std::span<const ReadingRange> ranges, const ClockStepQuery& query_steps,
                            std::vector<StoredInterval>& intervals) {
   const auto entry = prefixes.find(get_series(interval.first.stream));
   if (!interval.is_held() || entry == prefixes.end() ||
@@ -16,13 +17,19 @@ void append_split_interval(CoverageInterval interval, const PrunedPrefixes& pref
     intervals.push_back({interval});
     return;
   }
-  const auto [pruned_end, last_pruned_at] = entry->second;
+  auto [pruned_end, last_pruned_at] = entry->second;
   StoredInterval& pruned = intervals.emplace_back(StoredInterval{interval, true});
   if (pruned_end >= interval.end) return;
   pruned.end = interval.first.sequence = pruned_end;
   // A step of the clock may have narrowed the interval, which the split must not undo.
   if (interval.to == PumpTime{} && interval.from == PumpTime{})
     return intervals.push_back({interval});
+  if (last_pruned_at != PumpTime{}) {
+    const MessageId last_pruned{interval.first.stream,
+                                SequenceNumber{to_underlying(pruned_end) - 1}};
+    const Duration correction = find_clock_correction(ranges, last_pruned, query_steps);
+    last_pruned_at = to_pump_time(to_unix_time(last_pruned_at) + std::max(correction, Duration{}));
+  }
   pruned.to =
       last_pruned_at == PumpTime{} ? last_pruned_at : std::max(last_pruned_at, interval.from);
   interval.from = pruned.to;
@@ -43,12 +50,17 @@ std::vector<StoredInterval> load_coverage(const Database& database, NodeId sourc
   const PrunedPrefixes prefixes = load_pruned_prefixes(database, source);
   std::vector<StoredInterval> intervals;
   const ClockSteps steps(database);
-  const auto query_steps = [&](const ReadingRange& range) {
-    return steps.sum_steps_since(to_column_time(std::max(range.last_sent_at, range.detected_at)),
-                                 is_same_series(range.first.stream, state.clock_series));
+  std::optional<HostBoot> last_boot;
+  try_store_access([&] {
+    last_boot = find_receiving_boot(database, find_last_source_cursor(database, source));
+  });
+  const ClockStepQuery query_steps = [&](const ReadingRange& range) {
+    return steps.sum_steps_since(
+        to_column_time(std::max(range.last_sent_at, range.detected_at)),
+        is_same_series(range.first.stream, state.clock_series) ? last_boot : std::nullopt);
   };
   for (const CoverageInterval& interval : compute_coverage(ranges, query_steps))
-    append_split_interval(interval, prefixes, intervals);
+    append_split_interval(interval, prefixes, ranges, query_steps, intervals);
   return intervals;
 }
 

@@ -119,6 +119,45 @@ TEST_F(BitFlipTest, InboxReaderGetsEveryMessageInOrderOrAnError) {
   EXPECT_GT(error_count, 0);
 }
 
+TEST_F(BitFlipTest, DamageOutsideAPeriodDoesNotStopItsQuery) {
+  const auto list_period = [&](int minute) {
+    const Database database(path, Database::Access::kReadOnly);
+    const TimeRange period{kStartTime + 1min * minute, kStartTime + 1min * (minute + 1)};
+    std::string text;
+    for (const bool is_newest_first : {false, true}) {
+      for (const auto& sources : {std::set<NodeId>{}, std::set{NodeId{8}}}) {
+        text += list_messages(
+            database, {.sources = sources, .received = period, .is_newest_first = is_newest_first});
+      }
+    }
+    return text;
+  };
+  const std::string expected = list_period(5);
+  Database(path, Database::Access::kReadWrite)
+      .execute_statement(
+          "UPDATE inbox_details SET checksum = checksum + 1 WHERE cursor IN (13, 190, 250, 478)");
+  EXPECT_EQ(list_period(5), expected);
+  EXPECT_EQ(list_period(20), "");
+  for (const int minute : {0, 4, 6, 11}) EXPECT_THROW(list_period(minute), CorruptDatabaseError);
+}
+
+TEST_F(BitFlipTest, DamagedClockSpansStopNoReadingAfterALoss) {
+  reopen_store();
+  ASSERT_TRUE(store->commit_batch({.refilling_ids = {NodeId{7}}}));
+  store.reset();
+  std::size_t page = 0;
+  {
+    Database database(path, Database::Access::kReadWrite);
+    ASSERT_TRUE(load_disk_loss(database));
+    page = database.query_integer<std::size_t>(
+        "SELECT rootpage FROM sqlite_schema WHERE name = 'clock_spans'");
+    database.execute_script("PRAGMA wal_checkpoint(TRUNCATE)");
+  }
+  write_byte(path, (page - 1) * kDatabasePageBytes, 0);
+  reopen_store();
+  EXPECT_TRUE(store->commit_batch({.messages = {make_message(kMessageCount + 1)}}));
+}
+
 TEST(PublishPositionTest, FlippedBitNeverAdvancesThePosition) {
   const TemporaryDirectory root;
   const station::PumpDirectory directory(root.get_path());

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "pump/controller_record.h"
 #include "pump_store/inbox_query.h"
 #include "station/coverage_json.h"
 #include "station/reading_alarms.h"
@@ -177,6 +178,46 @@ TEST_F(StoredCoverageTest, RecordedStepNarrowsAnIntervalWithoutANewReading) {
   const StoredInterval interval = load_coverage(reader, NodeId{7}).at(1);
   EXPECT_GT(to_wall_time(interval.from), kStartTime + 290s);
   EXPECT_EQ(interval.to, range.last_sent_at);
+}
+
+TEST_F(StoredCoverageTest, StepForwardMovesTheEndOfThePrunedPeriod) {
+  PumpBatch batch{.ranges = {make_reading_range(kStored, 1, 100)}};
+  ReadingRange& range = batch.ranges.front();
+  range.first_origin = range.last_origin = range.first_sent_at;
+  for (std::uint32_t cursor = 1; cursor < 100; ++cursor) {
+    batch.messages.emplace_back(make_message(cursor)).sent_at =
+        make_reading_range(kStored, cursor, cursor + 1).first_sent_at;
+  }
+  clock.time += 100s;
+  ASSERT_TRUE(store->commit_batch(batch));
+  ASSERT_EQ(store->prune_inbox(InboxCursor{50}, 50).value(), 50);
+  clock.time += 30s;
+  commit_ranges({});
+  const StoredInterval interval = load_coverage(reader, NodeId{7}).at(2);
+  EXPECT_EQ(interval.first.sequence, SequenceNumber{51});
+  // The host's uptime between the two commits reduces the step.
+  EXPECT_GT(to_wall_time(interval.from), kStartTime + 65s);
+  EXPECT_LE(to_wall_time(interval.from), kStartTime + 81s);
+}
+
+TEST_F(StoredCoverageTest, RepeatedTimeBelongsToTheClockOfTheLastMessage) {
+  const auto commit_reading = [&](std::uint32_t cursor, std::uint32_t source) {
+    ReadingRange range = make_reading_range(kStored, 0, 1000);
+    range.source = NodeId{source};
+    range.first_origin = range.last_origin = range.first_sent_at;
+    ControllerRecord record;
+    record.readings.clock_series = get_series(kStream);
+    ASSERT_TRUE(store->commit_batch({.messages = {make_message(cursor, source)},
+                                     .controllers = {encode_controller_row(range.source, record)},
+                                     .ranges = {range}}));
+  };
+  clock.time += 999s;
+  commit_reading(1, 7);
+  clock.time -= 100s;
+  commit_reading(2, 8);
+  add_uptime(100s);
+  EXPECT_LE(to_wall_time(load_coverage(reader, NodeId{7}).at(1).to), kStartTime + 900s);
+  EXPECT_EQ(to_wall_time(load_coverage(reader, NodeId{8}).at(1).to), kStartTime + 999s);
 }
 
 TEST_F(StoredCoverageTest, CandidatesIncludeEverySourceWithAnAlarm) {
