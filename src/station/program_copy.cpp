@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/text.h"
+#include "station/program_schema.h"
 #include "station/program_store.h"
 
 namespace fieldmesh::station {
@@ -19,6 +20,39 @@ std::optional<std::string> validate_definition(std::string_view definition) {
   }
 }
 
+struct ProgramState {
+  std::string definition;
+  bool is_paused = false;
+  WallTime effective_at;
+  WallTime changed_at;
+};
+
+/// By name. It does not migrate the file.
+std::map<std::string, ProgramState> load_program_states(const PumpDirectory& directory) {
+  const Database database(directory.get_program_path(), Database::Access::kReadOnly);
+  const bool has_change_times = database.query_integer<int>("PRAGMA user_version") >= 2;
+  std::map<std::string, ProgramState> states;
+  for (Query row = database.start_query(
+           fmt::format("SELECT name, definition, is_paused, effective_at_ms, {} FROM programs",
+                       has_change_times ? "changed_at_ms" : "0"));
+       row.fetch_row();) {
+    states.emplace(to_string_view(row.get_blob(0)),
+                   ProgramState{std::string(to_string_view(row.get_blob(1))),
+                                row.get_integer<bool>(2), row.get_time(3), row.get_time(4)});
+  }
+  return states;
+}
+
+void write_restored_program(Database& database, const std::string& name,
+                            const ProgramState& state) {
+  database.execute_statement(
+      "REPLACE INTO programs "
+      "(name, definition, is_paused, effective_at_ms, changed_at_ms, is_restored) "
+      "VALUES (?, ?, ?, ?, ?, 1)",
+      to_bytes(name), to_bytes(state.definition), state.is_paused, state.effective_at,
+      state.changed_at);
+}
+
 /// Requires readable definitions. If another page is damaged, the copy has no runs.
 void copy_programs(const PumpDirectory& source, const PumpDirectory& target) {
   try {
@@ -31,14 +65,9 @@ void copy_programs(const PumpDirectory& source, const PumpDirectory& target) {
   Database copy(target.get_program_path(), Database::Access::kReadWrite);
   const Database database(source.get_program_path(), Database::Access::kReadOnly);
   copy.run_transaction([&] {
-    for (Query row = database.start_query(
-             "SELECT name, definition, is_paused, effective_at_ms FROM programs");
-         row.fetch_row();) {
-      copy.execute_statement(
-          "INSERT INTO programs (name, definition, is_paused, effective_at_ms, is_restored) "
-          "VALUES (?, ?, ?, ?, 1)",
-          row.get_blob(0), row.get_blob(1), row.get_integer<bool>(2), row.get_time(3));
-    }
+    write_program_file_id(copy, read_program_file_id(database));
+    for (const auto& [name, state] : load_program_states(source))
+      write_restored_program(copy, name, state);
   });
 }
 
@@ -110,6 +139,9 @@ RestoredPrograms restore_programs(const PumpDirectory& previous, const PumpDirec
     result.names.push_back(name);
   if (!result.is_from_previous) return result;
 
+  const auto current_states = load_program_states(previous);
+  const auto saved_states =
+      saved.empty() ? decltype(current_states){} : load_program_states(staging);
   fs::remove(staging.get_program_path());
   copy_programs(previous, staging);
   Database database(staging.get_program_path(), Database::Access::kReadWrite);
@@ -121,6 +153,14 @@ RestoredPrograms restore_programs(const PumpDirectory& previous, const PumpDirec
                                  to_bytes(*definition), to_bytes(name));
       result.repaired_names.push_back(name);
     }
+    if (!definition || !current->contains(name) ||
+        saved_states.at(name).changed_at <= current_states.at(name).changed_at) {
+      continue;
+    }
+    migrate_program_database(database);
+    write_restored_program(database, name, saved_states.at(name));
+    database.execute_statement("DELETE FROM timetables WHERE program = ?", to_bytes(name));
+    result.updated_names.push_back(name);
   }
   return result;
 }

@@ -1,5 +1,8 @@
 #include "station/program_schema.h"
 
+#include <bit>
+
+#include "crypto/host_crypto.h"
 #include "host/file.h"
 #include "station/program_run.h"
 
@@ -22,6 +25,8 @@ CREATE TABLE runs (id, program, local_time, is_stopped, is_finished, document);
 constexpr const char* kProgramSchemaVersion2 = R"sql(
 -- Replaces effective_at_ms while the clock is before that.
 ALTER TABLE programs ADD COLUMN min_clock_ms INTEGER;
+-- When the definition or the pause last changed; 0 if unknown. It grows whatever the clock does.
+ALTER TABLE programs ADD COLUMN changed_at_ms INTEGER NOT NULL DEFAULT 0;
 -- The batches of the next run, for a start that passes while the station or the node is down.
 CREATE TABLE timetables (
   program    BLOB PRIMARY KEY,
@@ -81,6 +86,9 @@ void create_program_database(const PumpDirectory& directory) {
   // The file appears atomically with its schema, so an existing file without one is damaged.
   Database memory(":memory:", Database::Access::kReadWrite);
   memory.execute_script(fmt::format("{}{}", kProgramSchemaVersion1, kProgramSchemaVersion2));
+  Bytes<sizeof(ProgramFileId)> random_bytes{};
+  SystemEntropy().fill_random(random_bytes);
+  write_program_file_id(memory, std::bit_cast<ProgramFileId>(random_bytes) | 1);
   sqlite3_int64 size = 0;
   const std::unique_ptr<void, void (*)(void*)> image(
       sqlite3_serialize(memory.get_handle(), "main", &size, 0), sqlite3_free);
@@ -106,6 +114,14 @@ Database open_program_database(const PumpDirectory& directory) {
                                     version, kProgramSchemaVersion));
   }
   return database;
+}
+
+ProgramFileId read_program_file_id(const Database& database) {
+  return database.query_integer<ProgramFileId>("PRAGMA application_id");
+}
+
+void write_program_file_id(Database& database, ProgramFileId id) {
+  database.execute_script(fmt::format("PRAGMA application_id = {}", id));
 }
 
 void migrate_program_database(Database& database) {

@@ -11,4 +11,11 @@ void create_program_database(const PumpDirectory& directory);
 Database open_program_database(const PumpDirectory& directory);
 void migrate_program_database(Database& database);
 
+/// Random at the file's creation, and the same in each copy. It is 0 in a file from version 0.4.0.
+/// It is in the header, so it is readable whenever the schema is.
+using ProgramFileId = std::int32_t;
+
+ProgramFileId read_program_file_id(const Database& database);
+void write_program_file_id(Database& database, ProgramFileId id);
+
 }  // namespace fieldmesh::station

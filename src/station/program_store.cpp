@@ -100,9 +100,10 @@ void ProgramStore::save_program(const Program& program, const ProgramRun& timeta
     }
     start_due_runs(program.name, clocks);
     database.execute_statement(
-        "INSERT INTO programs (name, definition, effective_at_ms) VALUES (?1, ?2, ?3) "
-        "ON CONFLICT DO UPDATE SET definition = ?2, effective_at_ms = ?3, min_clock_ms = NULL "
-        "WHERE definition != ?2",
+        "INSERT INTO programs (name, definition, effective_at_ms, changed_at_ms) "
+        "VALUES (?1, ?2, ?3, ?3) "
+        "ON CONFLICT DO UPDATE SET definition = ?2, effective_at_ms = ?3, min_clock_ms = NULL, "
+        "changed_at_ms = max(changed_at_ms + 1, ?3) WHERE definition != ?2",
         name, to_bytes(definition), clocks.wall_time);
     save_timetable(program, timetable);
   });
@@ -117,8 +118,8 @@ void ProgramStore::change_program(const std::string& name, ProgramChange change,
       throw make_unknown_program_error(name);
     if (change == ProgramChange::kResume) {
       database.execute_statement(
-          "UPDATE programs SET is_paused = 0, effective_at_ms = ?, min_clock_ms = NULL "
-          "WHERE name = ? AND is_paused",
+          "UPDATE programs SET is_paused = 0, effective_at_ms = ?1, min_clock_ms = NULL, "
+          "changed_at_ms = max(changed_at_ms + 1, ?1) WHERE name = ?2 AND is_paused",
           clocks.wall_time, key);
       return;
     }
@@ -127,7 +128,10 @@ void ProgramStore::change_program(const std::string& name, ProgramChange change,
         "UPDATE runs SET is_stopped = 1 WHERE program = ? AND NOT is_finished "
         "AND missed_at_ms IS NULL",
         key);
-    database.execute_statement("UPDATE programs SET is_paused = 1 WHERE name = ?", key);
+    database.execute_statement(
+        "UPDATE programs SET is_paused = 1, changed_at_ms = max(changed_at_ms + 1, ?) "
+        "WHERE name = ? AND NOT is_paused",
+        clocks.wall_time, key);
     if (change != ProgramChange::kDelete) return;
     database.execute_statement("DELETE FROM programs WHERE name = ?", key);
     database.execute_statement("DELETE FROM timetables WHERE program = ?", key);

@@ -75,6 +75,7 @@ PumpContents::PumpContents(const PumpDirectory& directory)
   }
   history_ = describe_history(database, position_.front());
   settings_ = query_settings(database);
+  if (!programs_.empty()) program_file_id_ = read_program_file_id(open_program_database(directory));
 }
 
 bool PumpContents::is_held_by(const PumpDirectory& later) const {
@@ -105,13 +106,17 @@ bool PumpContents::are_rows_held_by(const Database& later, bool is_same_history)
 bool PumpContents::are_programs_held_by(const PumpDirectory& later, bool is_same_history) const {
   if (programs_.empty()) return true;
   const std::optional<ProgramDefinitions> later_programs = read_program_definitions(later);
-  return later_programs && std::ranges::all_of(programs_, [&](const auto& program) {
-           const auto& [name, definition] = program;
-           if (!definition) return true;
-           const auto match = later_programs->find(name);
-           if (match == later_programs->end()) return is_same_history;
-           return is_same_history ? match->second.has_value() : match->second == definition;
-         });
+  if (!later_programs) return false;
+  // Only a file that has had a program can have changed or deleted it on request.
+  const bool is_same_file =
+      is_same_history && read_program_file_id(open_program_database(later)) == program_file_id_;
+  return std::ranges::all_of(programs_, [&](const auto& program) {
+    const auto& [name, definition] = program;
+    if (!definition) return true;
+    const auto match = later_programs->find(name);
+    if (match == later_programs->end()) return is_same_file;
+    return is_same_file ? match->second.has_value() : match->second == definition;
+  });
 }
 
 }  // namespace fieldmesh::station

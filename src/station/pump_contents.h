@@ -1,6 +1,7 @@
 #pragma once
 
 #include "station/program_copy.h"
+#include "station/program_schema.h"
 
 namespace fieldmesh::station {
 
@@ -31,6 +32,7 @@ class PumpContents {
   std::string history_;
   std::vector<std::string> settings_;
   ProgramDefinitions programs_;
+  ProgramFileId program_file_id_ = 0;
 };
 
 }  // namespace fieldmesh::station

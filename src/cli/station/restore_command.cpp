@@ -33,6 +33,7 @@ std::string describe_programs(const RestoredPrograms& programs) {
                                                 : "Programs of the backup",
                       programs.names) +
          format_names("Damaged, and repaired from the backup", programs.repaired_names) +
+         format_names("Changed later in the backup, and taken from it", programs.updated_names) +
          format_names("Only in the backup, and not restored", programs.omitted_names);
 }
 
@@ -63,6 +64,7 @@ void run_restore(const RestoreOptions& options, Output& output) {
                        {"programs_from", programs.is_from_previous ? "previous" : "backup"},
                        {"programs", programs.names},
                        {"repaired_programs", programs.repaired_names},
+                       {"updated_programs", programs.updated_names},
                        {"omitted_programs", programs.omitted_names}},
                       text);
 }

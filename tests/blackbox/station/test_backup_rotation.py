@@ -107,3 +107,21 @@ def test_backup_with_the_only_programs_stays(schedule, station):
     (station.directory / "programs.db").write_bytes(b"damaged" * 1000)
     schedule.run_rotation()
     assert schedule.list_permanent_years() == [2021]
+
+
+@pytest.mark.parametrize("has_lost_file", [False, True])
+def test_missing_program_was_deleted_only_in_the_same_file(schedule, station, has_lost_file):
+    def set_program(name):
+        station.run_command("program", "set", name, "--start=05:00", "--step=North:1m",
+                            "--sites", station.site_list_path)
+
+    station.update_site(RELAY, block="North")
+    set_program("dawn")
+    schedule.create_backup(2021)
+    if has_lost_file:
+        (station.directory / "programs.db").write_bytes(b"")
+    else:
+        station.run_command("program", "delete", "dawn", "--sites", station.site_list_path)
+    set_program("other")
+    schedule.run_rotation()
+    assert schedule.list_permanent_years() == ([2021] if has_lost_file else [])

@@ -150,6 +150,23 @@ def test_damaged_definition_is_repaired_and_pauses_stay(station, program_backup)
     assert (result["programs_from"], result["repaired_programs"]) == ("previous", ["dawn"])
 
 
+@pytest.mark.parametrize("names", [("backup", "later"), ("later", "backup")])
+def test_later_change_of_a_program_wins_in_either_order(station, program_backup, tmp_path, names):
+    run_program_command(station, "pause", "dawn")
+    run_program_command(station, "set", "dusk", "--start", "21:00", "--step", "North:1m")
+    station.run_command("backup", tmp_path / "later")
+    stop_nodes(station)
+    station.erase_directory()
+    restore_from(station, tmp_path / names[0])
+    result = restore_from(station, tmp_path / names[1])
+    rows = query_rows(station.directory / "programs.db",
+                      "SELECT definition, is_paused FROM programs ORDER BY name")
+    assert [(json.loads(text)["start"], paused) for text, paused in rows] == [
+        ("05:00", 1), ("21:00", 0)
+    ]
+    assert result["updated_programs"] == (["dawn", "dusk"] if names[1] == "later" else [])
+
+
 def test_damaged_runs_undo_no_pause(station, program_backup):
     run_program_command(station, "pause", "dawn")
     stop_nodes(station)
