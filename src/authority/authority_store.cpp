@@ -49,6 +49,11 @@ Json encode_record(const AssignmentRecord& record) {
   Json previous_standbys = Json::array();
   for (const StandbyMap& standbys : record.previous_standbys)
     previous_standbys.push_back(encode_standbys(standbys));
+  Json previous_histories = Json::array();
+  for (const AssignmentHistory& history : record.previous_histories) {
+    previous_histories.push_back(
+        {{"base_version", history.base_version}, {"change_versions", history.change_versions}});
+  }
   return {{"table", encode_assignments(record.table)},
           {"version", record.version},
           {"skipped_version_count", record.skipped_version_count},
@@ -60,6 +65,7 @@ Json encode_record(const AssignmentRecord& record) {
           {"ancestor_hashes", record.history.ancestry.hashes},
           {"standbys", encode_standbys(record.standbys)},
           {"previous_standbys", previous_standbys},
+          {"previous_histories", previous_histories},
           {"standby_change", record.history.is_standby_change},
           {"diverged", record.is_diverged},
           {"pending", record.is_pending}};
@@ -77,6 +83,9 @@ AssignmentRecord convert_record(const Json& json) {
   record.standbys = parse_standbys(json.value("standbys", Json::array()));
   for (const Json& standbys : json.value("previous_standbys", Json::array()))
     record.previous_standbys.push_back(parse_standbys(standbys));
+  for (const Json& history : json.value("previous_histories", Json::array()))
+    record.previous_histories.push_back(
+        {history.at("base_version"), history.at("change_versions")});
   record.history.is_standby_change = json.value("standby_change", false);
   record.is_diverged = json.value("diverged", false);
   // Before version 6, a missing previous table is the only trace of a withdrawal.

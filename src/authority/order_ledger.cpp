@@ -37,6 +37,14 @@ bool is_covered_by(const LiveOrder& order, const NodeIdSet& ids) {
   return order.ids.empty() || ids.contains(*order.ids.begin());
 }
 
+/// Returns the last AssignmentRecord::kMaxPreviousTableCount of `values` and `value`.
+template <typename T>
+std::vector<T> append_previous(std::vector<T> values, const T& value) {
+  if (values.size() == AssignmentRecord::kMaxPreviousTableCount) values.erase(values.begin());
+  values.push_back(value);
+  return values;
+}
+
 }  // namespace
 
 Result<> check_order_size(const AssignmentMap& table, const StandbyMap& standbys,
@@ -176,7 +184,8 @@ void OrderLedger::insert_live_order(const LiveOrder& order) {
 
 Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, const NodeIdSet& ids,
                                                   const NodeIdSet& redundant_ids,
-                                                  const std::optional<StandbyMap>& standbys) {
+                                                  const std::optional<StandbyMap>& standbys,
+                                                  bool is_requested) {
   OrderLedger next = *this;
   // Every later table repeats these ids, so the order covers no multi-chunk order that it overlaps.
   NodeIdSet recorded_ids = ids;
@@ -199,26 +208,29 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, co
   if (!is_retained) listed_ids = std::move(repeating_ids);
   FIELDMESH_TRY(check_order_size(table, next_standbys, listed_ids));
   if (table != assignments_.table || next_standbys != assignments_.standbys ||
-      assignments_.skipped_version_count != 0 || assignments_.is_diverged) {
+      (is_requested && assignments_.skipped_version_count != 0) || assignments_.is_diverged) {
     const std::uint32_t version = assignments_.version + assignments_.skipped_version_count + 1;
     if (version > UINT16_MAX || rotation_count_ > get_max_rotation_count(version)) {
       return make_input_error("assignment version {} exceeds the range of epochs", version);
     }
     next.assignments_ = {
         .table = table, .version = static_cast<std::uint16_t>(version), .standbys = next_standbys};
-    std::vector<AssignmentMap>& tables = next.assignments_.previous_tables;
-    tables = assignments_.previous_tables;
-    if (tables.size() == AssignmentRecord::kMaxPreviousTableCount) tables.erase(tables.begin());
-    tables.push_back(assignments_.table);
-    std::vector<StandbyMap>& standby_maps = next.assignments_.previous_standbys;
-    standby_maps = assignments_.previous_standbys;
-    if (standby_maps.size() == AssignmentRecord::kMaxPreviousTableCount)
-      standby_maps.erase(standby_maps.begin());
-    standby_maps.push_back(assignments_.standbys);
+    next.assignments_.previous_tables =
+        append_previous(assignments_.previous_tables, assignments_.table);
+    next.assignments_.previous_standbys =
+        append_previous(assignments_.previous_standbys, assignments_.standbys);
     AssignmentHistory& history = next.assignments_.history;
-    history.base_version = next.assignments_.version;
-    if (assignments_.skipped_version_count == 0) {
-      history = assignments_.history;
+    const bool skips_versions = assignments_.skipped_version_count != 0;
+    // Nothing is known about the tables of skipped versions.
+    history = skips_versions
+                  ? AssignmentHistory{.base_version = static_cast<std::uint16_t>(version - 1)}
+                  : AssignmentHistory{assignments_.history.base_version,
+                                      assignments_.history.change_versions};
+    next.assignments_.previous_histories =
+        append_previous(assignments_.previous_histories, history);
+    if (skips_versions) {
+      history.base_version = next.assignments_.version;
+    } else {
       history.record_table(assignments_.table, table, next.assignments_.version, redundant_ids);
     }
     history.is_standby_change =
@@ -294,6 +306,13 @@ void OrderLedger::withdraw_table() {
   if (!assignments_.previous_standbys.empty()) {
     assignments_.standbys = assignments_.previous_standbys.back();
     assignments_.previous_standbys.pop_back();
+  }
+  // Nodes skip the withdrawn version, and would take its changes for moves that they have missed.
+  if (!assignments_.previous_histories.empty()) {
+    const AssignmentHistory& history = assignments_.previous_histories.back();
+    assignments_.history.base_version = history.base_version;
+    assignments_.history.change_versions = history.change_versions;
+    assignments_.previous_histories.pop_back();
   }
   assignments_.is_pending = true;
 }

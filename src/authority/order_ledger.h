@@ -45,6 +45,8 @@ struct AssignmentRecord {
   bool is_pending = false;
   /// Nodes also count another table of this version in their state, until the next version.
   bool is_diverged = false;
+  /// The histories of the last of `previous_tables`, as far as they are known, without ancestry.
+  std::vector<AssignmentHistory> previous_histories;
 };
 
 /// A revocation that no later order covers.
@@ -111,10 +113,13 @@ class OrderLedger {
   /// Changes nothing on an error.
   [[nodiscard]] Result<NodeIdSet> record_revocation(const NodeIdSet& ids);
   /// As record_revocation(), for an order that also carries `table`. `ids` may be empty.
-  /// Without `standbys`, those of the last table stay.
-  [[nodiscard]] Result<NodeIdSet> record_assignments(
-      const AssignmentMap& table, const NodeIdSet& ids, const NodeIdSet& redundant_ids = {},
-      const std::optional<StandbyMap>& standbys = {});
+  /// Without `standbys`, those of the last table stay. Unless `is_requested`, an unchanged table
+  /// keeps its version even if versions are to be skipped, because that gap closes every valve.
+  [[nodiscard]] Result<NodeIdSet> record_assignments(const AssignmentMap& table,
+                                                     const NodeIdSet& ids,
+                                                     const NodeIdSet& redundant_ids = {},
+                                                     const std::optional<StandbyMap>& standbys = {},
+                                                     bool is_requested = true);
   /// Records an order that lists `ids`, so that no live order among them is pending.
   void record_repetition(const NodeIdSet& ids);
   /// Records that nodes lack the table.

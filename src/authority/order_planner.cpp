@@ -140,7 +140,7 @@ class PlanBuilder {
 
   Result<NodeIdSet> record_table(OrderLedger& ledger, const NodeIdSet& ids) const {
     return ledger.record_assignments(table_.value_or(AssignmentMap{}), ids, intent_.redundant_ids,
-                                     intent_.standbys);
+                                     intent_.standbys, /*is_requested=*/intent_.table.has_value());
   }
 
   std::size_t count_table_words() const {

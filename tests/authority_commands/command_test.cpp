@@ -39,6 +39,9 @@ class CommandTest : public testing::Test {
   Standbys list_standbys(std::uint32_t id) const {
     return resolve_standbys(farm.get_log(), farm.devices.at(NodeId{id}).identity);
   }
+  AssignmentTableId get_table_id() const {
+    return farm.get_log().get_state().assignments.get_table_in_force();
+  }
 
   OperatedFarm farm;
 };
@@ -88,6 +91,55 @@ TEST_F(CommandTest, OrderAfterAWithdrawalCarriesWhatTheNodesLack) {
   farm.run_command("authority withdraw 70");
   farm.submit_command("rotate");
   EXPECT_TRUE(farm.get_log().is_revoked(NodeId{71}));
+}
+
+TEST_F(CommandTest, WithdrawnReplacementsSuggestNoMissedMove) {
+  // More moves than a history holds.
+  std::string rows;
+  for (const NodeId id : make_ids(100, 70)) rows += fmt::format("{},controller,0,,0\n", id);
+  farm.provision_rows(rows);
+  farm.submit_command("move 11 --to 2");
+  std::uint32_t new_id = 20;
+  for (const std::string& command :
+       {std::string("revoke --allow-unknown 50"), std::string("standby 1 --none"),
+        "move --to 2 " + OperatedFarm::write_id_file(make_ids(100, 70)), std::string("rotate")}) {
+    const AssignmentTableId table_id = get_table_id();
+    for (int count = 0; count < 2; ++count) {
+      farm.run_command(fmt::format("replace 2 --with {} --yes", new_id++));
+      farm.run_command("authority withdraw 2");
+    }
+    farm.submit_command(command);
+    EXPECT_FALSE(farm.get_log().may_have_missed_move(table_id, NodeId{11}, NodeId{1})) << command;
+  }
+}
+
+TEST_F(CommandTest, WithdrawalKeepsTheHistoryOfEarlierMoves) {
+  farm.submit_command("move 11 --to 2");
+  const AssignmentTableId table_id = get_table_id();
+  farm.submit_command("move 11 --to 3");
+  farm.submit_command("move 11 --to 2");
+  farm.run_command("replace 2 --with 20 --yes");
+  farm.run_command("authority withdraw 2");
+  farm.submit_command("standby 1 --none");
+  EXPECT_TRUE(farm.get_log().may_have_missed_move(table_id, NodeId{11}, NodeId{1}));
+}
+
+TEST_F(CommandTest, OnlyARequestedTableSkipsVersionsAfterARecoveryWithoutOrders) {
+  farm.submit_command("move 11 --to 2");
+  // This leaves the table pending, so the revocation carries it.
+  farm.run_command("replace 2 --with 20 --yes");
+  farm.run_command("authority withdraw 2");
+  farm.provision_rows("");
+  farm.run_command("authority backup backup.json");
+  std::filesystem::remove_all("authority");
+  farm.run_command("authority restore backup.json");
+  farm.run_command("authority recover --yes --assume-current --sites identities/sites.json");
+  for (const char* command : {"revoke --allow-unknown 50", "rotate --cumulative"}) {
+    farm.submit_command(command);
+    EXPECT_EQ(get_table_id().version, 2) << command;
+  }
+  farm.submit_command("move 11 --to 2");
+  EXPECT_EQ(get_table_id().version, 7);
 }
 
 TEST_F(CommandTest, RecoveryEndsTheStateOfTwoTablesWithOneVersion) {
