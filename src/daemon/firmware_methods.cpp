@@ -117,6 +117,7 @@ Json stage_firmware(NodeHost& host, Request& request) {
     if (index == get_slot().get_stored_chunk_count() && !get_slot().is_complete())
       result = updater.submit_chunk(message);
   }
+  if (first_index == 0) host.run_timers();  // Writes a WithheldUpdateMarker before the reply.
   host.schedule_poll();
   throw_on_update_error(host, result, *manifest);
   return {{"next_chunk", get_slot().get_stored_chunk_count()}};

@@ -10,6 +10,7 @@
 #include "daemon/restore_handler.h"
 #include "daemon/settings_methods.h"
 #include "daemon/summary_methods.h"
+#include "daemon/withheld_update_marker.h"
 #include "pump_store/reading_cursor.h"
 #include "pump_store/schema.h"
 #include "pump_store/sqlite_pump_store.h"
@@ -47,6 +48,7 @@ class PumpRole final : public NodeRole {
   void archive_inbox() override {
     commands_.run_timers();
     restore_.run_timers();
+    update_marker_.update_file();
     uptime_.update_record();
     update_listed_pumps();  // The next summary can fail a command that is already queued.
     host_reporter_.update_status(site_list_.get_revision());
@@ -88,7 +90,7 @@ class PumpRole final : public NodeRole {
     if (auto result = execute_summary_method(SummarizedPump::from_node(node_), method, request))
       return result;
     if (method == "report_alarms") return host_reporter_.report_alarms(request);
-    if (method == "confirm_restore") return restore_.confirm_restore(request);
+    if (method == "confirm_restore") return confirm_restore(request);
     if (method == "cursor_ranges") return list_cursor_ranges(store_.list_cursor_ranges(), request);
     if (method == "prune") return prune_inbox(request);
     if (method == "prune_commands") return prune_commands(request);
@@ -96,6 +98,12 @@ class PumpRole final : public NodeRole {
   }
 
  private:
+  Json confirm_restore(const Request& request) {
+    Json result = restore_.confirm_restore(request);
+    update_marker_.update_file();
+    return result;
+  }
+
   void update_listed_pumps() {
     FarmRecords records = site_list_.load_changed_records();
     if (records.provisioned_pumps.empty()) return;
@@ -191,6 +199,8 @@ class PumpRole final : public NodeRole {
   HostReporter host_reporter_;
   CommandMethods commands_;
   RestoreHandler restore_;
+  WithheldUpdateMarker update_marker_{directory_.get_database_path().replace_extension("withheld"),
+                                      node_};
 };
 
 }  // namespace
