@@ -114,7 +114,7 @@ def test_wrong_clock_of_the_authority_does_not_date_a_relocation(
     assert "--moved-at" in station.get_alarms()["clock_wrong"]
 
     clock.set_offset(0)
-    provision_site("Meadow", 200, expected_status=2)
+    provision_site("Meadow", 260, expected_status=2)
     provision_site("Orchard", 180, "--moved-at=yesterday", expected_status=2)
     provision_site("Orchard", 180, "--moved-at=2024-05-01")
     assert "clock_wrong" not in station.get_alarms()
