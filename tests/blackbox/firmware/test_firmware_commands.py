@@ -30,6 +30,9 @@ def test_selected_nodes_install_once_their_valve_is_closed(local_mesh, signer, r
     wait_for_states(local_mesh, dict.fromkeys((PUMP, RELAY, LEAF, THIEF), "staged"))
     assert "version 2.0 for board box" in run_on_node(RELAY, "firmware", "status").stdout
 
+    # The pump refuses a command for a controller that it has not heard yet.
+    pump = local_mesh.connect_client(PUMP)
+    wait_until(lambda: LEAF in pump.call_method("controllers")["controllers"])
     run_on_node(PUMP, "valve", "open", LEAF, "--duration", "1h", "--wait")
     run_on_node(PUMP, "firmware", "stage", signer.run_command("activate", image, "--pump", PUMP))
     wait_for_states(local_mesh, {LEAF: "activating"})
