@@ -358,3 +358,5 @@ changes. No scenario and no scenario checker had changed. "Ordered" marks a chan
 | `sizeof(DutyLog)` may be 1,400 bytes | Accepted as the cost of keeping a refused order. |
 | Three patterns of `OrderCapacityTest` are heavy | The same assertions, but without the sanitizers. Four patterns keep them. |
 | Update tests, further columns in inserts, the truncated backup, the renamed site, the fuzz seed, the archive of 0.4.0 | As strict or stricter. The remaining files only gain tests. |
+| The authority's wrong clock, with a move of 80 m instead of 20 m | Ordered: a renamed site within 25 m is no move. The assertions are unchanged. |
+| An installer's valve is opened once the pump has heard its controller; the hung installer has a second case | A race in the set-up, and a stricter test. |

@@ -32,6 +32,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A cancel ran again, or took effect although it failed](cancel-not-atomic.md)
 - [A cancel replaced the close that it withdrew](cancel-repeats-earlier-close.md)
 - [A retried cancel withdraws later commands after a lost pump disk](cancel-retry-after-lost-pump-disk.md)
+- [A cancellation was withheld, and the cancelled image was installed](cancellation-is-withheld.md)
 - [A cancelled image was installed](cancelled-image-installed.md)
 - [The catch-up stalled on covered orders](catch-up-stalls-on-covered-orders.md)
 - [Review of the tests that changed since 0.2.0](changed-tests-review.md)
@@ -81,6 +82,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A cut-off pump's API kept answering "Yes"](cut-off-pump-says-yes.md)
 - [A stall of the daemon dropped waiting MQTT commands](daemon-stall-drops-mqtt-commands.md)
 - [A damaged page of a minor table stopped the pump](damaged-auxiliary-table-stops-pump.md)
+- [A damaged page of `clock_spans` stopped all readings of a restored pump](damaged-clock-spans-stop-readings.md)
 - [Readers took a damaged inbox for data](damaged-inbox-read-as-data.md)
 - [One damaged page stopped the readings of all controllers](damaged-page-stops-all-readings.md)
 - [One damaged page stopped every close, or ended the daemon](damaged-page-stops-close.md)
@@ -179,6 +181,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [After 64 commands without effect, the pump closed a running valve](ineffective-commands-hide-position.md)
 - [A forgery penalty passed to the next neighbour](inherited-forgery-penalty.md)
 - [An unreported insider stops the traffic of honest nodes](insider-sinkhole.md)
+- [An installer with its own process group survived its timeout](installer-survives-its-timeout.md)
 - [An interrupted `cluster up` blocked its directory](interrupted-cluster-up.md)
 - [Interrupted evictions filled a controller's control log for good](interrupted-eviction-fills-log.md)
 - [An expired open hid `irrigation_interrupted`](interruption-alarm-hidden.md)
@@ -227,6 +230,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [The bridge made no progress under commands or over short connections](mqtt-readings-make-no-progress.md)
 - [`state/conn` stayed `online` after a power loss](mqtt-state-stays-online.md)
 - [A fault of the node failed a good image, and a bad image or serial stopped updates](node-fault-fails-image.md)
+- [One damaged old reading stopped exports of later periods, and `prune`](old-damage-stops-recent-export.md)
 - [Upgraded nodes delivered nothing over a medium of 0.2.0](old-medium-carries-nothing.md)
 - [An old open runs again after a lost pump disk](old-open-id-runs-again.md)
 - [A backup's two stores beside the pump's own `node.json` served a thief](older-stores-serve-thief.md)
@@ -258,6 +262,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A rerun of `provision` did not complete an interrupted run](provision-rerun.md)
 - [`prune` deleted readings that were seconds old](prune-deletes-new-readings.md)
 - [The socket's `prune` deleted unread messages after a restore](prune-with-cursor-from-before-restore.md)
+- [After a step forward, a `complete` interval began in the pruned period](pruned-period-is-complete-after-step.md)
 - [Pruning deleted recent commands and readings after a wrong clock](pruning-trusts-dates.md)
 - [A pump kept blocking devices whose orders were never submitted](pump-blocks-listed-devices-for-ever.md)
 - [A pump's rolled-back image drops an undelivered close](pump-image-drops-close.md)
@@ -286,6 +291,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [An open that a relay held ran after it was withdrawn](relay-holds-withdrawn-open.md)
 - [From an office, an open yielded to a close that had already ended](remote-open-yields-to-finished-close.md)
 - [A removed route was never retracted](removed-route-not-retracted.md)
+- [A repeated table closed every valve after a recovery](repeated-table-skips-versions.md)
 - [A replayed hello spoiled a handshake](replayed-hello-spoils-handshake.md)
 - [A closed valve stayed `open` after a duplicate hello](replayed-hello-stops-valve-query.md)
 - [A reply exceeded the socket's line](reply-exceeds-line.md)
@@ -293,6 +299,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A controller forgot its only request id](request-id-forgotten.md)
 - [A restart before the first refill made a cursor skip readings](restart-before-refill-skips-readings.md)
 - [A controller's restart forgot which messages had been read](restart-forgets-read-messages.md)
+- [A restart made a waiting pump serve a withheld image](restart-releases-withheld-image.md)
 - [A cursor skipped readings after a restore of a disk that 0.3.0 had started empty](restore-before-refill-skips-readings.md)
 - [A restored pump had no token files](restore-deletes-new-tokens.md)
 - [A restore dropped programs and files, and ran under a station](restore-drops-programs-and-files.md)
@@ -322,6 +329,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A rollback to the end of a boot raised no alarm](rollback-to-stopped-copy-raises-no-alarm.md)
 - [`4.900` metres was read as 4.9](roster-ambiguous-period.md)
 - [Ordinary roster edits split a history, chose the wrong pump or were refused](roster-edits.md)
+- [Rotation deleted the only copy of programs that nobody had deleted](rotation-deletes-only-copy-of-programs.md)
 - [Scheduled backups deleted the only copy of readings and commands](rotation-deletes-only-copy.md)
 - [A rotation hid that a pump's flash was older than its database](rotation-hides-old-flash.md)
 - [32 requests for the rotation's progress made closes fail](rotation-requests-block-close.md)
@@ -330,6 +338,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Devices above a table's header were dropped](rows-above-the-header.md)
 - [A program opens a valve after a close](run-undoes-close.md)
 - [Controllers never found a far pump](searches-and-routes-share-a-table.md)
+- [A restore of a later backup kept the programs of an earlier one](second-restore-keeps-older-programs.md)
 - [A second restore of `station.db` refused to start](second-restore-refuses-to-start.md)
 - [Send times were wrong by the length of a pump's restart](send-time-after-pump-restart.md)
 - [A send time was minutes outside its bound](send-time-outside-its-bound.md)
@@ -359,6 +368,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Controllers used other standbys than the authority showed](standbys-differ-from-authority.md)
 - [A start is skipped, hidden or late](start-is-skipped.md)
 - [The station dropped the id of a cancel](station-drops-cancel-id.md)
+- [After a step back, a silent controller's coverage returned to the wrong clock](step-back-extends-silent-coverage.md)
 - [`storage_error` outlasted the fault](storage-error-outlasts-fault.md)
 - [A repeated submit named a neighbour without the order](submit-names-stale-replica.md)
 - [A replacement inherited `out_of_service`](successor-inherits-out-of-service.md)
@@ -386,6 +396,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [After an upgrade, the readings of an earlier disk were lost without a gap](upgrade-forgets-earlier-disk.md)
 - [An upgraded controller was taken for one with another disk](upgrade-looks-like-another-disk.md)
 - [`prune` could not free a disk that was full at an upgrade](upgrade-on-a-full-disk.md)
+- [A pump that was upgraded first withheld the next activation](upgraded-pump-withholds-activation.md)
 - [A usage error passed terminal escapes through](usage-error-passes-escapes.md)
 - [Many valve events stopped the MQTT bridge over short connections](valve-events-block-mqtt-readings.md)
 - [Outcomes without a report published no event](valve-outcome-without-event.md)
@@ -401,6 +412,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Withdrawing a replacement forgot the thief's revocation](withdrawal-forgets-earlier-revocation.md)
 - [A withdrawal forgot a revocation that another order repeated](withdrawal-forgets-repeated-revocation.md)
 - [Withdrawing a replacement did not undo all of it](withdrawal-leaves-changes.md)
+- [A withdrawn replacement closed valves at a later order](withdrawn-table-stays-in-history.md)
 - [The order of a wrapped log was guessed](wrapped-log-order.md)
 - [A yard under interference delivered a few readings late](yard-under-interference-is-late.md)
 - [A zeroed token file was a valid token](zeroed-token-is-accepted.md)
