@@ -16,6 +16,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [What a report may leave out](report-figures.md)
 - [The district: three storms, and what is still missed](district.md)
 - [Protocol version 8 is in the labels](protocol-version-8.md)
+- [What the fixes since 0.4.0 cost the main job](cost-of-the-proofs.md)
 
 ## Orders, keys and the lockout
 

@@ -177,8 +177,7 @@ TEST_P(DiskFaultSweepHeavyTest, NothingConfirmedIsLostAndTheNodeRecovers) {
       measured.get_flash().get_counters().operation_count - initial_count;
   ASSERT_GE(operation_count, 2U);
 
-  for (std::uint64_t index = 0; index < operation_count && !HasFailure();
-       ++index) {
+  for (std::uint64_t index = 0; index < operation_count && !HasFailure(); ++index) {
     SCOPED_TRACE(testing::Message() << "operation " << index << " of " << operation_count);
     SweepFarm farm(flow);
     for (int attempt = 0; attempt < fault.attempt_count; ++attempt) {

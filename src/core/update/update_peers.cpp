@@ -25,9 +25,9 @@ PeerSet UpdatePeers::get_usable_peers() const {
 }
 
 bool UpdatePeers::may_serve_parts(PeerIndex peer) const {
-  const bool is_unconfirmed_pump =
-      environment_.identity.is_pump() && reconciler_.is_state_unconfirmed() &&
-      !do_parts_predate_revocations;
+  const bool is_unconfirmed_pump = environment_.identity.is_pump() &&
+                                   reconciler_.is_state_unconfirmed() &&
+                                   !do_parts_predate_revocations;
   if (is_unconfirmed_pump || revocations_.has_lost_orders() || is_awaiting_source_state())
     return false;
   return peer == kFrozenPeer || links_.neighbors[peer].state == LinkState::kReady;
