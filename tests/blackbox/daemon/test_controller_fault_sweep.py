@@ -18,7 +18,7 @@ SYSTEM_CALLS = ("pwrite64", "fdatasync", "fsync", "/^rename", "fallocate")
 
 
 def send_under_fault(mesh, system_call, fault, call_number, payload):
-    """Starts RELAY, sends and kills it. Returns whether the fault occurred and the send's result."""
+    """Starts RELAY, sends and kills it. Returns whether the fault occurred, and the result."""
     trace_path = mesh.directory / "trace"
     process = mesh.start_process(
         *("strace", "-D", "-f", "-o", trace_path, "-e", f"trace={system_call}"),
