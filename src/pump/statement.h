@@ -1,0 +1,22 @@
+// The short signed record that a question waits for. docs/summaries.md has the bytes.
+#pragma once
+
+#include "pump/summary.h"
+
+namespace fieldmesh {
+
+/// A summary that omits the fields of an earlier one. The overlay can verify it without that.
+struct SignedStatement {
+  NodeId pump_id{};
+  /// On the same clock as the versions of the pump's summaries.
+  SummaryVersion version = 0;
+  /// The content and the signature. At most kMaxSummaryBytes.
+  ByteVector bytes;
+};
+
+SignedStatement sign_statement(const DeviceSigner& signer, NodeId pump_id, SummaryVersion version,
+                               ByteView content);
+[[nodiscard]] bool verify_statement(Crypto& crypto, const VerificationKey& key,
+                                    const SignedStatement& statement);
+
+}  // namespace fieldmesh
