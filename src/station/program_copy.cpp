@@ -43,6 +43,23 @@ std::map<std::string, ProgramState> load_program_states(const PumpDirectory& dir
   return states;
 }
 
+using DeletionTimes = std::map<std::string, WallTime>;
+
+/// By name. Schema version 1 has none.
+DeletionTimes load_deletion_times(const PumpDirectory& directory) {
+  const Database database(directory.get_program_path(), Database::Access::kReadOnly);
+  DeletionTimes times;
+  if (database.query_integer<int>("PRAGMA user_version") < 2) return times;
+  try {
+    for (Query row = database.start_query("SELECT name, changed_at_ms FROM deletions");
+         row.fetch_row();)
+      times.emplace(to_string_view(row.get_blob(0)), row.get_time(1));
+  } catch (const CorruptDatabaseError& error) {
+    spdlog::warn("cannot read all deletions of programs: {}", error.what());
+  }
+  return times;
+}
+
 void write_restored_program(Database& database, const std::string& name,
                             const ProgramState& state) {
   database.execute_statement(
@@ -51,6 +68,8 @@ void write_restored_program(Database& database, const std::string& name,
       "VALUES (?, ?, ?, ?, ?, 1)",
       to_bytes(name), to_bytes(state.definition), state.is_paused, state.effective_at,
       state.changed_at);
+  database.execute_statement("DELETE FROM timetables WHERE program = ?", to_bytes(name));
+  database.execute_statement("DELETE FROM deletions WHERE name = ?", to_bytes(name));
 }
 
 /// Requires readable definitions. If another page is damaged, the copy has no runs.
@@ -68,6 +87,7 @@ void copy_programs(const PumpDirectory& source, const PumpDirectory& target) {
     write_program_file_id(copy, read_program_file_id(database));
     for (const auto& [name, state] : load_program_states(source))
       write_restored_program(copy, name, state);
+    for (const auto& [name, time] : load_deletion_times(source)) delete_program(copy, name, time);
   });
 }
 
@@ -84,6 +104,57 @@ bool has_deleted_programs(const PumpDirectory& previous, const PumpDirectory& ba
   const client::BootHistory backup_boots = backup.read_boots().value_or(client::BootHistory{});
   return !backup_boots.empty() &&
          std::ranges::count(boots, backup_boots.back().id, &client::BootRecord::id) > 0;
+}
+
+struct ProgramHistory {
+  ProgramFileId file_id{};
+  std::map<std::string, ProgramState> states;
+  DeletionTimes deletion_times;
+
+  /// The epoch if `name` has no recorded change.
+  WallTime get_change_time(const std::string& name) const {
+    if (states.contains(name)) return states.at(name).changed_at;
+    return deletion_times.contains(name) ? deletion_times.at(name) : WallTime{};
+  }
+};
+
+ProgramHistory load_program_history(const PumpDirectory& directory) {
+  return {read_program_file_id(open_program_database(directory)), load_program_states(directory),
+          load_deletion_times(directory)};
+}
+
+/// `database` is a copy of `current`. It gets each later change of `backup`.
+void merge_programs(const ProgramHistory& current, const ProgramHistory& backup, Database& database,
+                    RestoredPrograms& result) {
+  std::size_t program_count = current.states.size();
+  for (const auto& [name, time] : backup.deletion_times) {
+    if (time <= current.get_change_time(name)) continue;
+    migrate_program_database(database);
+    delete_program(database, name, time);
+    if (!current.states.contains(name)) continue;
+    result.deleted_names.push_back(name);
+    --program_count;
+  }
+  for (const auto& [name, state] : backup.states) {
+    const bool is_valid = validate_definition(state.definition).has_value();
+    const bool is_later = is_valid && state.changed_at > current.get_change_time(name);
+    if (!current.states.contains(name)) {
+      // In another file, the operator may have set the same program under another name.
+      if (!is_later || backup.file_id != current.file_id || program_count >= kMaxProgramCount) {
+        result.omitted_names.push_back(name);
+        continue;
+      }
+      ++program_count;
+    } else if (is_valid && !validate_definition(current.states.at(name).definition)) {
+      database.execute_statement("UPDATE programs SET definition = ? WHERE name = ?",
+                                 to_bytes(state.definition), to_bytes(name));
+      result.repaired_names.push_back(name);
+    }
+    if (!is_later) continue;
+    migrate_program_database(database);
+    write_restored_program(database, name, state);
+    result.updated_names.push_back(name);
+  }
 }
 
 }  // namespace
@@ -130,38 +201,21 @@ void copy_readable_programs(const PumpDirectory& source, const PumpDirectory& ta
 }
 
 RestoredPrograms restore_programs(const PumpDirectory& previous, const PumpDirectory& staging) {
-  const ProgramDefinitions saved = read_program_definitions(staging).value_or(ProgramDefinitions{});
+  const std::optional<ProgramDefinitions> saved = read_program_definitions(staging);
   const std::optional<ProgramDefinitions> current = read_program_definitions(previous);
   RestoredPrograms result;
   result.is_from_previous =
       current && (!current->empty() || has_deleted_programs(previous, staging));
-  for (const auto& [name, definition] : result.is_from_previous ? *current : saved)
-    result.names.push_back(name);
-  if (!result.is_from_previous) return result;
-
-  const auto current_states = load_program_states(previous);
-  const auto saved_states =
-      saved.empty() ? decltype(current_states){} : load_program_states(staging);
-  fs::remove(staging.get_program_path());
-  copy_programs(previous, staging);
-  Database database(staging.get_program_path(), Database::Access::kReadWrite);
-  for (const auto& [name, definition] : saved) {
-    if (!current->contains(name)) {
-      result.omitted_names.push_back(name);
-    } else if (definition && !current->at(name)) {
-      database.execute_statement("UPDATE programs SET definition = ? WHERE name = ?",
-                                 to_bytes(*definition), to_bytes(name));
-      result.repaired_names.push_back(name);
-    }
-    if (!definition || !current->contains(name) ||
-        saved_states.at(name).changed_at <= current_states.at(name).changed_at) {
-      continue;
-    }
-    migrate_program_database(database);
-    write_restored_program(database, name, saved_states.at(name));
-    database.execute_statement("DELETE FROM timetables WHERE program = ?", to_bytes(name));
-    result.updated_names.push_back(name);
+  if (result.is_from_previous) {
+    const ProgramHistory backup = saved ? load_program_history(staging) : ProgramHistory{};
+    fs::remove(staging.get_program_path());
+    copy_programs(previous, staging);
+    Database database = open_program_database(staging);
+    merge_programs(load_program_history(previous), backup, database, result);
   }
+  for (const auto& [name, definition] :
+       read_program_definitions(staging).value_or(ProgramDefinitions{}))
+    result.names.push_back(name);
   return result;
 }
 

@@ -29,6 +29,8 @@ struct RestoredPrograms {
   std::vector<std::string> repaired_names;
   /// The backup has a later change of their definition or pause, so they are the backup's.
   std::vector<std::string> updated_names;
+  /// The backup has a later deletion of them.
+  std::vector<std::string> deleted_names;
   /// Only the backup has them.
   std::vector<std::string> omitted_names;
 };

@@ -27,6 +27,8 @@ constexpr const char* kProgramSchemaVersion2 = R"sql(
 ALTER TABLE programs ADD COLUMN min_clock_ms INTEGER;
 -- When the definition or the pause last changed; 0 if unknown. It grows whatever the clock does.
 ALTER TABLE programs ADD COLUMN changed_at_ms INTEGER NOT NULL DEFAULT 0;
+-- changed_at_ms of each deleted program, by which `restore` tells a deletion from an addition.
+CREATE TABLE deletions (name BLOB PRIMARY KEY, changed_at_ms INTEGER NOT NULL) STRICT;
 -- The batches of the next run, for a start that passes while the station or the node is down.
 CREATE TABLE timetables (
   program    BLOB PRIMARY KEY,

@@ -7,8 +7,6 @@
 namespace fieldmesh::station {
 namespace {
 
-constexpr std::size_t kMaxProgramCount = 100;
-
 template <typename... Values>
 std::vector<StoredProgram> query_programs(const Database& database, std::string_view clauses,
                                           const Values&... values) {
@@ -58,7 +56,25 @@ std::vector<RunKey> query_run_keys(const Database& database, std::string_view cl
   return keys;
 }
 
+void stop_runs(Database& database, ByteView name) {
+  database.execute_statement(
+      "UPDATE runs SET is_stopped = 1 WHERE program = ? AND NOT is_finished "
+      "AND missed_at_ms IS NULL",
+      name);
+}
+
 }  // namespace
+
+void delete_program(Database& database, const std::string& name, WallTime time) {
+  const ByteView key = to_bytes(name);
+  stop_runs(database, key);
+  database.execute_statement(
+      "REPLACE INTO deletions VALUES "
+      "(?1, max(?2, coalesce((SELECT changed_at_ms + 1 FROM programs WHERE name = ?1), 0)))",
+      key, time);
+  database.execute_statement("DELETE FROM programs WHERE name = ?", key);
+  database.execute_statement("DELETE FROM timetables WHERE program = ?", key);
+}
 
 ServiceError make_unknown_program_error(const std::string& name) {
   return {"not_found", "this pump has no program {:?}", name};
@@ -101,10 +117,12 @@ void ProgramStore::save_program(const Program& program, const ProgramRun& timeta
     start_due_runs(program.name, clocks);
     database.execute_statement(
         "INSERT INTO programs (name, definition, effective_at_ms, changed_at_ms) "
-        "VALUES (?1, ?2, ?3, ?3) "
+        "VALUES (?1, ?2, ?3, "
+        "max(?3, coalesce((SELECT changed_at_ms + 1 FROM deletions WHERE name = ?1), 0))) "
         "ON CONFLICT DO UPDATE SET definition = ?2, effective_at_ms = ?3, min_clock_ms = NULL, "
         "changed_at_ms = max(changed_at_ms + 1, ?3) WHERE definition != ?2",
         name, to_bytes(definition), clocks.wall_time);
+    database.execute_statement("DELETE FROM deletions WHERE name = ?", name);
     save_timetable(program, timetable);
   });
 }
@@ -124,17 +142,12 @@ void ProgramStore::change_program(const std::string& name, ProgramChange change,
       return;
     }
     start_due_runs(name, clocks);
-    database.execute_statement(
-        "UPDATE runs SET is_stopped = 1 WHERE program = ? AND NOT is_finished "
-        "AND missed_at_ms IS NULL",
-        key);
+    if (change == ProgramChange::kDelete) return delete_program(database, name, clocks.wall_time);
+    stop_runs(database, key);
     database.execute_statement(
         "UPDATE programs SET is_paused = 1, changed_at_ms = max(changed_at_ms + 1, ?) "
         "WHERE name = ? AND NOT is_paused",
         clocks.wall_time, key);
-    if (change != ProgramChange::kDelete) return;
-    database.execute_statement("DELETE FROM programs WHERE name = ?", key);
-    database.execute_statement("DELETE FROM timetables WHERE program = ?", key);
   });
 }
 

@@ -5,6 +5,7 @@
 
 namespace fieldmesh::station {
 
+inline constexpr std::size_t kMaxProgramCount = 100;
 /// A start that is older gets no run, and a run that is older raises no alarm.
 inline constexpr std::chrono::days kRunLookback{7};
 /// A host without a battery for its clock starts in 1970.
@@ -43,6 +44,9 @@ struct StoredRun {
 enum class ProgramChange : std::uint8_t { kPause, kResume, kDelete };
 
 ServiceError make_unknown_program_error(const std::string& name);
+
+/// Stops the runs of `name`, and records its deletion at `time` or after its last change.
+void delete_program(Database& database, const std::string& name, WallTime time);
 
 /// A connection to programs.db, which the station and the command line share. Each change is
 /// durable when its method returns.

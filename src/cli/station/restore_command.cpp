@@ -34,6 +34,7 @@ std::string describe_programs(const RestoredPrograms& programs) {
                       programs.names) +
          format_names("Damaged, and repaired from the backup", programs.repaired_names) +
          format_names("Changed later in the backup, and taken from it", programs.updated_names) +
+         format_names("Deleted later in the backup, and removed", programs.deleted_names) +
          format_names("Only in the backup, and not restored", programs.omitted_names);
 }
 
@@ -65,6 +66,7 @@ void run_restore(const RestoreOptions& options, Output& output) {
                        {"programs", programs.names},
                        {"repaired_programs", programs.repaired_names},
                        {"updated_programs", programs.updated_names},
+                       {"deleted_programs", programs.deleted_names},
                        {"omitted_programs", programs.omitted_names}},
                       text);
 }

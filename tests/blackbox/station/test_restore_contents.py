@@ -1,8 +1,10 @@
 """What `fieldmesh-station restore` takes from the backup and from the previous directory."""
 
+import contextlib
 import json
 import os
 import shutil
+import sqlite3
 
 import pytest
 from daemon.test_replaced_database import call_pump, export_payloads
@@ -165,6 +167,33 @@ def test_later_change_of_a_program_wins_in_either_order(station, program_backup,
         ("05:00", 1), ("21:00", 0)
     ]
     assert result["updated_programs"] == (["dawn", "dusk"] if names[1] == "later" else [])
+
+
+@pytest.mark.parametrize("names", [("backup", "later"), ("later", "backup"),
+                                   ("backup", "later", "backup")])
+def test_later_deletion_and_addition_win_in_any_order(station, program_backup, tmp_path, names):
+    run_program_command(station, "delete", "dawn")
+    run_program_command(station, "set", "noon", "--start", "12:00", "--step", "North:1m")
+    station.run_command("backup", tmp_path / "later")
+    stop_nodes(station)
+    station.erase_directory()
+    results = [restore_from(station, tmp_path / name) for name in names]
+    assert sorted(list_programs(station.directory)) == results[-1]["programs"] == ["dusk", "noon"]
+    is_later = names[1] == "later"
+    assert results[1]["deleted_programs"] == (["dawn"] if is_later else [])
+    assert results[1]["updated_programs"] == (["noon"] if is_later else [])
+
+
+def test_program_that_is_set_after_its_deletion_stays(station, program_backup, tmp_path):
+    run_program_command(station, "delete", "dawn")
+    station.run_command("backup", tmp_path / "later")
+    # As if the clock had been a year ahead at the deletion.
+    for directory in (station.directory, tmp_path / "later"):
+        with contextlib.closing(sqlite3.connect(directory / "programs.db")) as database, database:
+            database.execute("UPDATE deletions SET changed_at_ms = changed_at_ms + 365 * 86400000")
+    run_program_command(station, "set", "dawn", "--start", "06:00", "--step", "North:1m")
+    stop_nodes(station)
+    assert restore_from(station, tmp_path / "later")["programs"] == ["dawn", "dusk"]
 
 
 def test_damaged_runs_undo_no_pause(station, program_backup):
