@@ -3,12 +3,13 @@
 namespace fieldmesh {
 namespace {
 
-ByteVector build_statement_message(NodeId pump_id, SummaryVersion version, ByteView content) {
-  ByteBuffer<kMaxSummaryBytes + 32> message;
+ByteVector build_statement_message(const SignedStatement& statement, ByteView content) {
+  ByteBuffer<kMaxSummaryBytes + 64> message;
   Writer(message)
       .write_bytes(to_bytes("fieldmesh statement:"))
-      .write_node_id(pump_id)
-      .write_bytes(encode_integer<6>(version))
+      .write_node_id(statement.pump_id)
+      .write_bytes(encode_integer<6>(statement.version))
+      .write_bytes(statement.digest)
       .write_bytes(content);
   return {message.begin(), message.end()};
 }
@@ -16,10 +17,9 @@ ByteVector build_statement_message(NodeId pump_id, SummaryVersion version, ByteV
 }  // namespace
 
 SignedStatement sign_statement(const DeviceSigner& signer, NodeId pump_id, SummaryVersion version,
-                               ByteView content) {
-  SignedStatement statement{pump_id, version, {content.begin(), content.end()}};
-  const Signature signature =
-      signer.sign_message(build_statement_message(pump_id, version, content));
+                               const StateDigest& digest, ByteView content) {
+  SignedStatement statement{pump_id, version, digest, {content.begin(), content.end()}};
+  const Signature signature = signer.sign_message(build_statement_message(statement, content));
   statement.bytes.insert(statement.bytes.end(), signature.begin(), signature.end());
   return statement;
 }
@@ -29,9 +29,8 @@ bool verify_statement(Crypto& crypto, const VerificationKey& key,
   const ByteView bytes = statement.bytes;
   if (bytes.size() < sizeof(Signature) || bytes.size() > kMaxSummaryBytes) return false;
   const ByteView content = bytes.first(bytes.size() - sizeof(Signature));
-  return crypto.verify_signature(
-      key, build_statement_message(statement.pump_id, statement.version, content),
-      Reader(bytes.last(sizeof(Signature))).read_array<Signature>());
+  return crypto.verify_signature(key, build_statement_message(statement, content),
+                                 Reader(bytes.last(sizeof(Signature))).read_array<Signature>());
 }
 
 }  // namespace fieldmesh

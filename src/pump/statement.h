@@ -10,12 +10,14 @@ struct SignedStatement {
   NodeId pump_id{};
   /// On the same clock as the versions of the pump's summaries.
   SummaryVersion version = 0;
+  /// The pump's state. Most statements have the same, so they can share it on a link.
+  StateDigest digest{};
   /// The content and the signature. At most kMaxSummaryBytes.
   ByteVector bytes;
 };
 
 SignedStatement sign_statement(const DeviceSigner& signer, NodeId pump_id, SummaryVersion version,
-                               ByteView content);
+                               const StateDigest& digest, ByteView content);
 [[nodiscard]] bool verify_statement(Crypto& crypto, const VerificationKey& key,
                                     const SignedStatement& statement);
 
