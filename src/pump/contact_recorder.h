@@ -13,8 +13,9 @@ namespace fieldmesh {
 /// What the pump knows about its own controllers.
 struct SummarySource {
   std::function<ConfirmationTable()> build_table;
-  /// True if the controller's entry in build_table() is confirmed. It takes constant time.
-  std::function<bool(NodeId)> is_confirmed;
+  /// True if the controller's entry in build_table() is unconfirmed, and it reports to this pump
+  /// as its owner or its standby. It takes constant time.
+  std::function<bool(NodeId)> is_confirmation_due;
   /// Asks a controller for a segment. Returns false if the mesh has no room for the request.
   std::function<bool(NodeId)> solicit_confirmation;
   /// Everything but PumpStatus::host.

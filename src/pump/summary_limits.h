@@ -11,8 +11,6 @@ namespace fieldmesh {
 
 /// How often a pump compares its controllers with its last summary, and selects its links.
 inline constexpr Duration kSummaryInterval = 1s;
-/// How often it checks whether the last awaited controller has confirmed a new state.
-inline constexpr Duration kConfirmationPollInterval = 20ms;
 /// A table without a change for this long names only controllers that are off or cut off.
 inline constexpr Duration kSummaryStableTime = 2s;
 /// Even an unstable table is published after one reading interval.

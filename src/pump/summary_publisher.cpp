@@ -5,15 +5,6 @@
 namespace fieldmesh {
 namespace {
 
-/// Merged confirmations are not repeated, so the pump asks the controllers that they have left out.
-/// Each wait is longer by this many frame times, as are the relays' holds and the round trips.
-constexpr int kSolicitationFrameTimes = 400;
-constexpr Duration kFirstSolicitationTimeout = 1600ms;
-constexpr Duration kSolicitationTimeout = 600ms;
-/// More unconfirmed controllers than this have not received the key yet, or are cut off.
-constexpr std::size_t kMaxSolicitedCount = 128;
-constexpr unsigned kMaxSolicitationRoundCount = 8;
-
 WallTime read_wall_origin(const PumpContext& context) {
   return context.wall_clock.get_wall_time() -
          std::chrono::floor<WallTime::duration>(context.clock.get_time().time_since_epoch());
@@ -56,9 +47,7 @@ void SummaryPublisher::handle_state_change() {
   digest_ = context_.revocations.get_state().digest;
   has_published_result_ = false;
   outdated_since_ = table_changed_at_ = get_time();
-  solicit_at_ = get_time() + kFirstSolicitationTimeout + get_stall_time();
-  solicit_until_ = get_time() + kMaxSummaryDelay;
-  solicitation_count_ = 0;
+  confirmations_.handle_state_change();
   refresh_at_ = {};
   publish_at_ = get_time();
 }
@@ -74,51 +63,8 @@ void SummaryPublisher::refresh_table() {
     table_changed_at_ = now;
     if (!outdated_since_) outdated_since_ = now;
   }
-  constexpr auto kSilenceTime = std::chrono::floor<WallTime::duration>(kControllerSilenceTime);
-  const std::optional<ContactSnapshot>& snapshot = contacts_.get_snapshot();
-  const bool has_listened = snapshot && snapshot->listening_time >= kSilenceTime;
-  const WallTime silent_before = has_listened ? snapshot->ordered_at - kSilenceTime : WallTime{};
-  awaited_ids_.clear();
-  for (const TableEntry& entry : table_) {
-    if (!entry.is_confirmed() && entry.get_last_seen_time() >= silent_before)
-      awaited_ids_.push_back(entry.id);
-  }
-  is_result_due_ = !has_published_result_ && awaited_ids_.empty();
-  // Later, the periodic refresh is fast enough.
-  const bool is_recent = solicit_at_ != kNever;
-  poll_at_ = is_recent && !awaited_ids_.empty() ? now + kConfirmationPollInterval : kNever;
-}
-
-Duration SummaryPublisher::get_stall_time() const {
-  return kSolicitationFrameTimes * context_.network.get_frame_time();
-}
-
-void SummaryPublisher::poll_confirmations() {
-  const Instant now = get_time();
-  poll_at_ = now + kConfirmationPollInterval;
-  // A few awaited controllers are all checked, and otherwise only as many as have confirmed.
-  const std::size_t previous_count = awaited_ids_.size();
-  if (previous_count <= 4 * kMaxSolicitedCount || now >= solicit_at_)
-    std::erase_if(awaited_ids_, source_.is_confirmed);
-  while (!awaited_ids_.empty() && source_.is_confirmed(awaited_ids_.back()))
-    awaited_ids_.pop_back();
-  if (awaited_ids_.empty()) return refresh_table();
-  if (solicitation_count_ == 0 && previous_count - awaited_ids_.size() > awaited_ids_.size() / 8)
-    solicit_at_ = std::max(solicit_at_, now + get_stall_time());
-  if (now >= solicit_at_) solicit_confirmations();
-}
-
-void SummaryPublisher::solicit_confirmations() {
-  if (awaited_ids_.size() > kMaxSolicitedCount) {
-    solicit_at_ = get_time() + get_stall_time();
-  } else {
-    const auto first_unsent = std::ranges::find_if_not(awaited_ids_, source_.solicit_confirmation);
-    std::rotate(awaited_ids_.begin(), first_unsent, awaited_ids_.end());
-    solicit_at_ = get_time() + compute_backoff(kSolicitationTimeout + get_stall_time(),
-                                               solicitation_count_++ / 2, 1min);
-  }
-  if (solicitation_count_ == kMaxSolicitationRoundCount || get_time() > solicit_until_)
-    solicit_at_ = kNever;
+  confirmations_.select_awaited(table_, contacts_.get_snapshot());
+  is_result_due_ = !has_published_result_ && confirmations_.get_awaited_count() == 0;
 }
 
 void SummaryPublisher::refresh_status() {
@@ -156,11 +102,7 @@ bool SummaryPublisher::is_summary_due() const {
 
 void SummaryPublisher::run_timers() {
   const Instant now = get_time();
-  if (now >= refresh_at_) {
-    refresh_table();
-  } else if (now >= poll_at_) {
-    poll_confirmations();
-  }
+  if (now >= refresh_at_ || confirmations_.run_timers()) refresh_table();
   refresh_status();
   publish_at_ = kNever;
   if (!overlay_.has_live_link() || !(is_result_due_ || is_summary_due())) return;
@@ -180,7 +122,7 @@ void SummaryPublisher::run_timers() {
 }
 
 Instant SummaryPublisher::get_deadline() const {
-  return std::min({refresh_at_, poll_at_, publish_at_});
+  return std::min({refresh_at_, confirmations_.get_deadline(), publish_at_});
 }
 
 void SummaryPublisher::replace_table_attachments() {
@@ -206,8 +148,9 @@ void SummaryPublisher::attach_table() {
   ByteVector& changes = summary_.table_changes;
   changes = encode_table_changes(patched_table_, table_);
   // The result of a rotation must not wait for an attachment, and the next should be one fragment.
-  const std::size_t max_size =
-      is_result_due_ || !awaited_ids_.empty() ? kMaxInlineChangeBytes : kMaxStableChangeBytes;
+  const std::size_t max_size = is_result_due_ || confirmations_.get_awaited_count() > 0
+                                   ? kMaxInlineChangeBytes
+                                   : kMaxStableChangeBytes;
   if (changes.size() > max_size && is_table_due()) {
     replace_table_attachments();
     changes = encode_table_changes(patched_table_, table_);

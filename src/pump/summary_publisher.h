@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "pump/contact_recorder.h"
+#include "pump/confirmation_tracker.h"
 #include "pump/summary_overlay.h"
 
 namespace fieldmesh {
@@ -37,10 +37,6 @@ class SummaryPublisher {
 
  private:
   Instant get_time() const { return context_.clock.get_time(); }
-  /// Without progress for this long, the merged confirmations have ended.
-  Duration get_stall_time() const;
-  void poll_confirmations();
-  void solicit_confirmations();
   void refresh_status();
   bool is_table_due() const;
   bool is_summary_due() const;
@@ -68,15 +64,11 @@ class SummaryPublisher {
   std::size_t change_size_ = 0;
   /// Set while the last summary has an older table, or older missing ids.
   std::optional<Instant> outdated_since_;
-  std::vector<NodeId> awaited_ids_;
+  ConfirmationTracker confirmations_{context_, source_};
   /// The last awaited controller of this state has confirmed it, and no summary says so yet.
   bool is_result_due_ = false;
   bool has_published_result_ = true;
   Instant refresh_at_{};
-  Instant poll_at_ = kNever;
-  Instant solicit_at_ = kNever;
-  Instant solicit_until_{};
-  unsigned solicitation_count_ = 0;
 
   /// The last summary, and the content of its attachments.
   Summary summary_;

@@ -60,10 +60,12 @@ PumpStatus build_pump_status(const PumpTransport& transport, const SessionMap& s
 SummarySource make_summary_source(PumpTransport& transport, const PumpContext& context,
                                   const SessionMap& sessions) {
   return {.build_table = [&transport] { return build_confirmation_table(transport); },
-          .is_confirmed =
-              [&context, &sessions](NodeId id) {
-                return sessions.at(id).get_record().value().state_digest ==
-                       context.revocations.get_state().digest;
+          .is_confirmation_due =
+              [&transport, &context, &sessions](NodeId id) {
+                const PumpSession& session = sessions.at(id);
+                return session.get_record().value().state_digest !=
+                           context.revocations.get_state().digest &&
+                       (session.is_on_standby() || !transport.is_moved_away(id));
               },
           .solicit_confirmation =
               [&transport, &context](NodeId id) {

@@ -95,6 +95,14 @@ TEST_F(StateConfirmationTest, PumpAsksAControllerWhoseConfirmationIsLost) {
   EXPECT_TRUE(has_confirmed());
 }
 
+TEST_F(StateConfirmationTest, PumpDoesNotAwaitAControllerThatReportsElsewhere) {
+  path.settings.drop_filter = drop_all;
+  pump.apply_order(environment.authority.sign_assignments({{kControllerId, NodeId{9}}}).value());
+  run_for(10s);
+  EXPECT_FALSE(has_confirmed());
+  EXPECT_EQ(path.count_segments(SegmentType::kDownControl), 0U);
+}
+
 TEST_F(StateConfirmationTest, PumpAsksRarelyOnASlowRadio) {
   path.settings.frame_time = 8ms;
   path.history.clear();

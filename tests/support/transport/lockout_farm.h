@@ -143,10 +143,10 @@ class ModelPump final : public ModelDevice, public Clock, public WallClock, priv
               }
               return table;
             },
-        .is_confirmed =
+        .is_confirmation_due =
             [this](NodeId device) {
-              return storage.records.contains(device) &&
-                     storage.records.at(device).orders == orders;
+              return !storage.records.contains(device) ||
+                     storage.records.at(device).orders != orders;
             },
         .solicit_confirmation = [](NodeId /*device*/) { return true; },
         .build_status = [] { return PumpStatus{}; },

@@ -30,7 +30,7 @@ struct SummaryPump {
         context,
         SummarySource{build_table,
                       [this](NodeId id) {
-                        return table.contains(id) && table.at(id) == TableEntry::kConfirmed;
+                        return !table.contains(id) || table.at(id) != TableEntry::kConfirmed;
                       },
                       [](NodeId /*id*/) { return true; }, [this] { return status; },
                       [this](NodeId id) {

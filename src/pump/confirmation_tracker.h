@@ -1,0 +1,41 @@
+// Tracks the controllers that have yet to confirm the pump's state, and pings those whose
+// confirmations are probably lost.
+//
+// See docs/summaries.md#confirmations.
+#pragma once
+
+#include "pump/contact_recorder.h"
+
+namespace fieldmesh {
+
+class ConfirmationTracker {
+ public:
+  ConfirmationTracker(const PumpContext& context, const SummarySource& source)
+      : context_(context), source_(source) {}
+
+  std::size_t get_awaited_count() const { return awaited_ids_.size(); }
+
+  void handle_state_change();
+  /// Awaits the unconfirmed controllers of `table`, except for those that were silent at the order
+  /// of `snapshot`, and those that report to another pump.
+  void select_awaited(const ConfirmationTable& table,
+                      const std::optional<ContactSnapshot>& snapshot);
+  /// Returns true if the last awaited controller has just confirmed.
+  [[nodiscard]] bool run_timers();
+  Instant get_deadline() const { return poll_at_; }
+
+ private:
+  /// Without progress for this long, the merged confirmations have ended.
+  Duration get_stall_time() const;
+  void solicit_confirmations(Instant now);
+
+  const PumpContext& context_;
+  const SummarySource& source_;
+  std::vector<NodeId> awaited_ids_;
+  Instant poll_at_ = kNever;
+  Instant solicit_at_ = kNever;
+  Instant solicit_until_{};
+  unsigned solicitation_count_ = 0;
+};
+
+}  // namespace fieldmesh
