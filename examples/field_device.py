@@ -10,6 +10,7 @@ hangs, and when this program starts or stops. The pump's messages are logged. Th
 import argparse
 import json
 import logging
+import os
 import queue
 import signal
 import socket
@@ -27,11 +28,16 @@ REPLY_TIMEOUT_S = 2.0
 RECONNECT_DELAY_S = 1.0
 # Bounds the time between two polls of the valve.
 INBOX_PAGE_SIZE = 256
-# The signals that another process or the terminal sends, and that end or suspend a program.
-STOP_SIGNALS = (
-    signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGTSTP, signal.SIGABRT,
-    signal.SIGUSR1, signal.SIGUSR2, signal.SIGALRM, signal.SIGXCPU, signal.SIGPWR,
-)
+MAX_PAYLOAD_BYTES = 200
+# A terminal sends these to a background job, which must keep following the valve.
+IGNORED_SIGNALS = {signal.SIGTTIN, signal.SIGTTOU}
+# A handler would return to the faulting instruction for ever.
+FAULT_SIGNALS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL}
+# Every other signal that can be caught, and that would end or suspend a Python program.
+STOP_SIGNALS = signal.valid_signals() - IGNORED_SIGNALS - FAULT_SIGNALS - {
+    signal.SIGKILL, signal.SIGSTOP, signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, signal.SIGWINCH,
+    signal.SIGPIPE, signal.SIGXFSZ,
+}
 
 JsonObject = dict[str, Any]
 
@@ -170,6 +176,10 @@ class Sensor:
             return
         if not self._is_binary:
             payload = remove_line_terminator(payload)
+        if len(payload) > MAX_PAYLOAD_BYTES:
+            # The node would end the connection for a very long line, and the actuator turn off.
+            logging.warning("the reading has %d bytes, over %d", len(payload), MAX_PAYLOAD_BYTES)
+            return
         try:
             node.call_method("send", payload=payload.hex())
         except RequestError as error:
@@ -241,8 +251,19 @@ def start_logging() -> None:
     )
 
 
+def forward_fault_signal() -> None:
+    """Receives a blocked one from another process. A real fault still ends the program."""
+    signal.sigwait(FAULT_SIGNALS)
+    os.kill(os.getpid(), signal.SIGTERM)
+
+
 def main() -> None:
     arguments = parse_arguments()
+    for ignored_signal in IGNORED_SIGNALS:
+        signal.signal(ignored_signal, signal.SIG_IGN)
+    # Before the first thread, so that each inherits the mask.
+    signal.pthread_sigmask(signal.SIG_BLOCK, FAULT_SIGNALS)
+    threading.Thread(target=forward_fault_signal, daemon=True).start()
     start_logging()
     actuator = Actuator(arguments.actuator)
 

@@ -365,7 +365,8 @@ Reply<Json> ValveClient::select_valves(const ValveGroup& group, bool is_open) {
     const bool is_own = own_ids.contains(site->id);
     if (is_own) members[site->id] = {{"controller", site->id}, {"site", site->name}};
     const auto foreign = foreign_ids.extract(site->id);
-    if (revoked_ids_.contains(site->id)) continue;
+    // A block's site with a revoked device gets no water, which its own pump reports as an error.
+    if (revoked_ids_.contains(site->id) && (!group || site->is_spare)) continue;
     if (site->is_spare) {
       if (foreign && !is_own) remaining[foreign.mapped()].controllers.insert(site->id);
     } else if (const NodeId pump_id = find_pump(*site); pump_id != pump_id_) {
@@ -377,6 +378,9 @@ Reply<Json> ValveClient::select_valves(const ValveGroup& group, bool is_open) {
     if (!group && !own_ids.contains(id) && !revoked_ids_.contains(id))
       remaining[pump_id].controllers.insert(id);
   }
+  if (!group && is_open)
+    std::erase_if(members,
+                  [this](const auto& entry) { return revoked_ids_.contains(entry.first); });
   for (auto& [id, pump] : remaining) {
     const auto site = std::ranges::find(sites_, id, &Site::id);
     if (site != sites_.end()) pump.site = site->name;

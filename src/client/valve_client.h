@@ -38,10 +38,11 @@ class ValveClient {
   [[nodiscard]] Reply<Json> send_to_group(const ValveGroup& group, const Json& request);
   /// Reloads the commands in `result` that have no outcome yet.
   [[nodiscard]] Reply<void> update_outcomes(Json& result);
-  /// Returns a result without outcomes: this pump's members in "valves", and the other unrevoked
-  /// ones in "remaining_pumps". A valve that this pump has heard and the site list gives to another
+  /// Returns a result without outcomes: this pump's members in "valves", and the others in
+  /// "remaining_pumps". A valve that this pump has heard and the site list gives to another
   /// may be at either, so it is in both, with "assigned_pump". Unless `is_open` is set, a site's
   /// replaced devices are members until they are revoked, because they may still drive its valve.
+  /// With `is_open` and no block, no revoked device is a member.
   Reply<Json> select_valves(const ValveGroup& group, bool is_open);
 
   /// Returns the ids that select_valves() gives an open, if their site is in its group.

@@ -28,7 +28,9 @@ class MemoryPumpStore : public PumpStore {
   std::set<NodeId> load_assigned_ids() const override { return assigned_ids_; }
   std::optional<std::uint16_t> load_table_version() const override { return table_version_; }
   HeardDeviceMap load_heard_devices() const override;
-  std::map<NodeId, SettingsRow> load_settings() const override { return settings_; }
+  SettingsRow load_settings(NodeId controller) const override {
+    return settings_.contains(controller) ? settings_.at(controller) : SettingsRow{};
+  }
   std::vector<ReadingRange> load_ranges(NodeId source) const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;

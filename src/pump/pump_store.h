@@ -59,7 +59,7 @@ struct SettingsRow {
   std::vector<std::uint8_t> desired;
   std::optional<std::vector<std::uint8_t>> reported;
   WallTime reported_at{};
-  /// See MergedSettings. The next change clears it.
+  /// See MergedSettings and PumpStore::load_settings(). The next change clears it.
   bool has_dropped_values = false;
 };
 
@@ -105,7 +105,8 @@ class PumpStore {
   virtual std::set<NodeId> load_assigned_ids() const = 0;
   virtual std::optional<std::uint16_t> load_table_version() const = 0;
   virtual HeardDeviceMap load_heard_devices() const = 0;
-  virtual std::map<NodeId, SettingsRow> load_settings() const { return {}; }
+  /// Returns an empty row if there is none, and for a damaged one sets `has_dropped_values`.
+  virtual SettingsRow load_settings(NodeId /*controller*/) const { return {}; }
 
   /// Returns them in any order, without ControllerRecord::open_range applied.
   virtual std::vector<ReadingRange> load_ranges(NodeId /*source*/) const { return {}; }

@@ -77,7 +77,8 @@ void PumpTransport::handle_state_change() {
     if (is_moved || was_standby || may_be_moved || has_missed_table ||
         context_.revocations.has_lost_orders())
       session.record_valve_doubt();
-    if (is_moved || may_be_moved || has_missed_table) settings_.record_doubt(controller);
+    if (is_moved || was_standby || may_be_moved || has_missed_table)
+      settings_.record_doubt(controller);
     // A temporary pump may have closed the valve since.
     if (has_missed_table) session.get_valve().get_sender().withdraw_opens();
     // At the start, send_due_commands() judges an unheard controller, after set_listed_pumps().
@@ -286,6 +287,12 @@ bool PumpTransport::has_departed(NodeId controller) const {
 bool PumpTransport::has_queued_command(NodeId controller) const {
   const auto session = sessions_.find(controller);
   return session != sessions_.end() && session->second.get_queued_count() > 0;
+}
+
+bool PumpTransport::was_ever_moved(NodeId controller) const {
+  const NodeId pump_id = get_assumed_pump(controller);
+  return pump_id != context_.identity.get_id() ||
+         context_.revocations.may_have_missed_move({}, controller, pump_id);
 }
 
 const SessionKeys* PumpTransport::find_settings_keys(NodeId controller) const {

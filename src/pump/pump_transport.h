@@ -124,6 +124,7 @@ class PumpTransport {
   bool has_queued_command(NodeId controller) const;
   /// See SettingsSender.
   const SessionKeys* find_settings_keys(NodeId controller) const;
+  bool was_ever_moved(NodeId controller) const;
   /// See InventoryRequester. `controller` has a session.
   bool is_inventory_owed(NodeId controller) const;
   void handle_hello(NodeId origin, const SessionHello& hello);
@@ -168,7 +169,8 @@ class PumpTransport {
       make_summary_source(*this, context_, sessions_),
       {store_.load_heard_devices(), std::bind_front(&GroupCommit::stage_heard_device, &writes_)}};
   CommandDispatcher commands_{context_, writes_, sessions_, make_command_policy()};
-  SettingsSender settings_{context_, store_, [this](NodeId id) { return find_settings_keys(id); }};
+  SettingsSender settings_{context_, store_, [this](NodeId id) { return find_settings_keys(id); },
+                           [this](NodeId id) { return was_ever_moved(id); }};
   PumpTable listed_pumps_;
   PumpTable latest_listed_pumps_;
   /// Newest first.

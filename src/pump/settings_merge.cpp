@@ -37,12 +37,17 @@ Settings build_settings(EntryMap entries, PumpTime floor) {
 
 }  // namespace
 
+PumpTime get_highest_revision(const Settings& settings) {
+  PumpTime highest = settings.floor;
+  for (const Setting& entry : settings.entries) highest = std::max(highest, entry.revision);
+  return highest;
+}
+
 std::optional<Settings> apply_setting_changes(const Settings& settings,
                                               const SettingChanges& changes, PumpTime now) {
   EntryMap entries = index_entries(settings);
   PumpTime floor = settings.floor;
-  PumpTime highest = floor;
-  for (const Setting& entry : settings.entries) highest = std::max(highest, entry.revision);
+  PumpTime highest = get_highest_revision(settings);
   now = std::min(now, kMaxRevision);
   // A stolen pump can have used up the revisions.
   if (highest == kMaxRevision) {
@@ -59,6 +64,7 @@ std::optional<Settings> apply_setting_changes(const Settings& settings,
 }
 
 MergedSettings merge_settings(const Settings& desired, const Settings& reported,
+                              const Settings& previous_report,
                               const std::set<std::string>& preferred_names) {
   const EntryMap own_entries = index_entries(desired);
   const EntryMap reported_entries = index_entries(reported);
@@ -68,11 +74,13 @@ MergedSettings merge_settings(const Settings& desired, const Settings& reported,
   });
   for (auto [name, entry] : own_entries) {
     const auto rival = reported_entries.find(name);
-    const PumpTime rival_revision =
-        rival == reported_entries.end() ? reported.floor : rival->second.revision;
-    const bool is_equal = rival != reported_entries.end() && rival->second.value == entry.value;
+    const bool has_rival = rival != reported_entries.end();
+    const PumpTime rival_revision = has_rival ? rival->second.revision : reported.floor;
     if (entry.revision <= rival_revision) {
-      if (is_equal || !preferred_names.contains(std::string(name))) continue;
+      if (has_rival && rival->second.value == entry.value) continue;
+      // The floor does not say which names were evicted.
+      const bool is_undelivered = entry.value && entry.value != previous_report.find_value(name);
+      if (!preferred_names.contains(std::string(name)) && (has_rival || !is_undelivered)) continue;
       entry.revision = std::min(get_successor(rival_revision), kMaxRevision);
     }
     merged[name] = entry;

@@ -17,14 +17,19 @@ using SettingChanges = std::map<std::string, std::optional<std::int32_t>>;
 std::optional<Settings> apply_setting_changes(const Settings& settings,
                                               const SettingChanges& changes, PumpTime now);
 
+/// Returns the highest revision of an entry, or the floor.
+PumpTime get_highest_revision(const Settings& settings);
+
 struct MergedSettings {
   Settings settings;
   /// Some values of `desired` did not fit beside those of `reported`.
   bool has_dropped_values = false;
 };
 
-/// Takes the higher revision of each name, except that `desired` wins for `preferred_names`.
+/// Takes the higher revision of each name, except that `desired` wins for `preferred_names`. The
+/// floor of `reported` unsets no value that `previous_report` lacks, which is still undelivered.
 MergedSettings merge_settings(const Settings& desired, const Settings& reported,
+                              const Settings& previous_report,
                               const std::set<std::string>& preferred_names);
 
 }  // namespace fieldmesh

@@ -11,6 +11,7 @@ constexpr Duration kMaxRequestInterval = 5min;
 /// airtime.
 constexpr Duration kRequestWindow = 30s;
 constexpr Duration kReportCommitDelay = 1s;
+constexpr Duration kReportRetryDelay = 10s;
 
 ByteVector encode_copy(const Settings& settings) {
   const Payload bytes = encode_settings(settings);
@@ -20,27 +21,39 @@ ByteVector encode_copy(const Settings& settings) {
 /// The controller's report replaces a damaged copy.
 Settings parse_copy(ByteView bytes) { return parse_settings(bytes).value_or(Settings{}); }
 
+Settings parse_report(const SettingsRow& row) {
+  return row.reported ? parse_copy(*row.reported) : Settings{};
+}
+
 }  // namespace
 
 SettingsSender::SettingsSender(const PumpContext& context, PumpStore& store,
-                               std::function<const SessionKeys*(NodeId)> find_keys)
-    : context_(context), store_(store), find_keys_(std::move(find_keys)) {
-  try_store_access([&] {
-    for (auto& [id, row] : store.load_settings()) controllers_[id].row = std::move(row);
-  });
+                               std::function<const SessionKeys*(NodeId)> find_keys,
+                               std::function<bool(NodeId)> was_ever_moved)
+    : context_(context),
+      store_(store),
+      find_keys_(std::move(find_keys)),
+      was_ever_moved_(std::move(was_ever_moved)) {}
+
+SettingsSender::Controller& SettingsSender::load_controller(NodeId id) const {
+  if (const auto entry = controllers_.find(id); entry != controllers_.end()) return entry->second;
+  return controllers_.emplace(id, Controller{store_.load_settings(id)}).first->second;
 }
 
 tl::expected<void, SettingsError> SettingsSender::change_settings(
     const std::set<NodeId>& controllers, const SettingChanges& changes) {
   PumpBatch batch;
   for (const NodeId id : controllers) {
-    const auto known = controllers_.find(id);
-    SettingsRow row = known == controllers_.end() ? SettingsRow{} : known->second.row;
+    const Controller& controller = load_controller(id);
+    SettingsRow row = controller.row;
     const Settings previous = parse_copy(row.desired);
     const auto desired = apply_setting_changes(previous, changes, context_.get_pump_time());
-    // A higher floor would unset the names that this pump does not know.
-    const bool is_current = known != controllers_.end() && known->second.is_report_current;
-    if (!desired || (desired->floor > previous.floor && !is_current))
+    if (!desired) return tl::unexpected(SettingsError{id});
+    // A higher floor would unset the names that this pump does not know. Another pump can set one
+    // below the revision of any tombstone that the controller has not reported.
+    const bool evicts_undelivered = desired->floor > get_highest_revision(parse_report(row)) &&
+                                    desired->floor <= get_highest_revision(previous);
+    if (desired->floor > previous.floor && (!controller.is_report_current || evicts_undelivered))
       return tl::unexpected(SettingsError{id});
     row.has_dropped_values = false;
     row.desired = encode_copy(*desired);
@@ -51,7 +64,8 @@ tl::expected<void, SettingsError> SettingsSender::change_settings(
   for (auto& [id, row] : batch.settings) {
     Controller& controller = controllers_[id];
     controller.row = std::move(row);
-    for (const auto& [name, value] : changes) controller.changed_names.insert(name);
+    for (const auto& [name, value] : changes)
+      controller.changed_names[name] = controller.is_report_current;
     controller.request_count = 0;
     controller.next_request_at = controller.contact_at = context_.clock.get_time();
     schedule_request(id, controller);
@@ -60,14 +74,13 @@ tl::expected<void, SettingsError> SettingsSender::change_settings(
 }
 
 SettingsStatus SettingsSender::get_status(NodeId controller) const {
-  const auto entry = controllers_.find(controller);
-  if (entry == controllers_.end()) return {};
-  const SettingsRow& row = entry->second.row;
+  const Controller& state = load_controller(controller);
+  const SettingsRow& row = state.row;
   SettingsStatus status{.desired = parse_copy(row.desired), .reported_at = row.reported_at};
   if (row.reported) status.reported = parse_copy(*row.reported);
   if (row.has_dropped_values) {
     status.state = SettingsState::kRefused;
-  } else if (entry->second.is_applied()) {
+  } else if (state.is_applied()) {
     status.state = SettingsState::kApplied;
   } else if (!row.desired.empty() && row.reported != row.desired) {
     status.state = SettingsState::kPending;
@@ -75,17 +88,23 @@ SettingsStatus SettingsSender::get_status(NodeId controller) const {
   return status;
 }
 
-void SettingsSender::handle_digest(NodeId controller, SettingsDigest digest) {
-  Controller& state = controllers_[controller];
+void SettingsSender::handle_digest(NodeId id, Controller& controller, SettingsDigest digest) {
+  const SettingsRow& row = controller.row;
   // The first two cases save a request in each session.
-  for (const Settings& settings :
-       {parse_copy(state.row.desired), parse_copy(state.row.reported.value_or(state.row.desired)),
-        Settings{}}) {
-    if (compute_settings_digest(settings) == digest)
-      return record_report(controller, state, settings);
+  for (const Settings& settings : {parse_copy(row.desired), parse_report(row), Settings{}}) {
+    if (compute_settings_digest(settings) == digest) return record_report(id, controller, settings);
   }
-  state.is_report_current = false;
-  state.has_unknown_digest = true;
+  controller.is_report_current = false;
+  controller.has_unknown_digest = true;
+}
+
+std::set<std::string> SettingsSender::list_preferred_names(NodeId id,
+                                                           const Controller& controller) const {
+  std::set<std::string> names;
+  for (const auto& [name, was_report_current] : controller.changed_names) {
+    if (was_report_current || !was_ever_moved_(id)) names.insert(name);
+  }
+  return names;
 }
 
 void SettingsSender::record_report(NodeId id, Controller& controller, const Settings& settings) {
@@ -94,8 +113,8 @@ void SettingsSender::record_report(NodeId id, Controller& controller, const Sett
   // The desired settings already cover a report that the pump has seen.
   const bool is_new = row.reported != reported;
   if (is_new) {
-    const MergedSettings merged =
-        merge_settings(parse_copy(row.desired), settings, controller.changed_names);
+    const MergedSettings merged = merge_settings(
+        parse_copy(row.desired), settings, parse_report(row), list_preferred_names(id, controller));
     row.desired = encode_copy(merged.settings);
     row.has_dropped_values |= merged.has_dropped_values;
   }
@@ -114,15 +133,15 @@ void SettingsSender::record_report(NodeId id, Controller& controller, const Sett
 }
 
 void SettingsSender::handle_contact(NodeId controller, const SettingsNews& news) {
-  if (const auto* digest = std::get_if<SettingsDigest>(&news)) handle_digest(controller, *digest);
+  Controller* state = nullptr;
+  if (!try_store_access([&] { state = &load_controller(controller); })) return;
+  if (const auto* digest = std::get_if<SettingsDigest>(&news))
+    handle_digest(controller, *state, *digest);
   if (const auto* report = std::get_if<ByteVector>(&news)) {
-    if (const auto settings = parse_settings(*report))
-      record_report(controller, controllers_[controller], *settings);
+    if (const auto settings = parse_settings(*report)) record_report(controller, *state, *settings);
   }
-  const auto entry = controllers_.find(controller);
-  if (entry == controllers_.end()) return;
-  entry->second.contact_at = context_.clock.get_time();
-  schedule_request(controller, entry->second);
+  state->contact_at = context_.clock.get_time();
+  schedule_request(controller, *state);
 }
 
 void SettingsSender::record_doubt(NodeId controller) {
@@ -162,9 +181,8 @@ void SettingsSender::send_request(NodeId id, Controller& controller) {
   const SettingsRow& row = controller.row;
   Payload payload;
   if (row.reported != row.desired && !controller.has_unknown_digest) {
-    const Settings expected = row.reported ? parse_copy(*row.reported) : Settings{};
-    payload =
-        encode_settings_replacement({compute_settings_digest(expected), parse_copy(row.desired)});
+    payload = encode_settings_replacement(
+        {compute_settings_digest(parse_report(row)), parse_copy(row.desired)});
   }
   requests_.consume_token(now);
   // A refusal is handled like a loss.
@@ -179,10 +197,9 @@ void SettingsSender::send_request(NodeId id, Controller& controller) {
 
 void SettingsSender::commit_reports() {
   PumpBatch batch;
-  for (const NodeId id : std::exchange(unstored_ids_, {}))
-    batch.settings.emplace(id, controllers_.at(id).row);
-  commit_at_ = kNever;
-  std::ignore = store_.commit_batch(batch);
+  for (const NodeId id : unstored_ids_) batch.settings.emplace(id, controllers_.at(id).row);
+  if (store_.commit_batch(batch)) unstored_ids_.clear();
+  commit_at_ = unstored_ids_.empty() ? kNever : context_.clock.get_time() + kReportRetryDelay;
 }
 
 }  // namespace fieldmesh

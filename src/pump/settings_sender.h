@@ -40,10 +40,13 @@ struct SettingsError {
 class SettingsSender {
  public:
   /// `find_keys` returns null for a controller that this pump cannot or must not configure now.
+  /// `was_ever_moved` is true if another pump may have owned a controller that this one has heard.
   SettingsSender(const PumpContext& context, PumpStore& store,
-                 std::function<const SessionKeys*(NodeId)> find_keys);
+                 std::function<const SessionKeys*(NodeId)> find_keys,
+                 std::function<bool(NodeId)> was_ever_moved);
 
-  /// Durably changes the settings of all `controllers`, or of none.
+  /// Durably changes the settings of all `controllers`, or of none. This and get_status() throw
+  /// StoreError if the stored settings are unreadable.
   [[nodiscard]] tl::expected<void, SettingsError> change_settings(
       const std::set<NodeId>& controllers, const SettingChanges& changes);
   SettingsStatus get_status(NodeId controller) const;
@@ -66,9 +69,10 @@ class SettingsSender {
     bool is_report_current = false;
     /// The controller has settings that neither copy in `row` has.
     bool has_unknown_digest = false;
-    /// Changed in this boot and since the last move, and not reported yet. No other disk can have
-    /// a later change of these, whatever its clock.
-    std::set<std::string> changed_names;
+    /// The names that were changed in this boot and since the last move, and are not reported yet,
+    /// with `is_report_current` at the change. Without it, a moved controller may still have been
+    /// at another pump. Otherwise no other disk can have a later change, whatever its clock.
+    std::map<std::string, bool> changed_names;
     Instant contact_at{};
     Instant next_request_at{};
     unsigned request_count = 0;
@@ -79,7 +83,10 @@ class SettingsSender {
     }
   };
 
-  void handle_digest(NodeId controller, SettingsDigest digest);
+  /// Reads the row at the first use, so that a failed read is repeated and overwrites nothing.
+  Controller& load_controller(NodeId id) const;
+  std::set<std::string> list_preferred_names(NodeId id, const Controller& controller) const;
+  void handle_digest(NodeId id, Controller& controller, SettingsDigest digest);
   void record_report(NodeId id, Controller& controller, const Settings& settings);
   void schedule_request(NodeId id, const Controller& controller);
   void send_request(NodeId id, Controller& controller);
@@ -88,11 +95,11 @@ class SettingsSender {
   const PumpContext& context_;
   PumpStore& store_;
   std::function<const SessionKeys*(NodeId)> find_keys_;
-  std::map<NodeId, Controller> controllers_;
+  std::function<bool(NodeId)> was_ever_moved_;
+  mutable std::map<NodeId, Controller> controllers_;
   /// An entry is obsolete unless its time is the controller's `next_request_at`.
   std::set<std::pair<Instant, NodeId>> schedule_;
   RateLimiter<kRequestRate> requests_;
-  /// A report that is never stored is only fetched again.
   std::set<NodeId> unstored_ids_;
   Instant commit_at_ = kNever;
 };

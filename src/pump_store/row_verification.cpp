@@ -22,7 +22,7 @@ void verify_row_checksums(Database database) {
   SystemWallClock clock;
   const SqlitePumpStore store(std::move(database), clock);
   store.verify_commands();
-  store.load_settings();
+  store.verify_settings();
   store.load_controllers();
   if (const auto damage = store.find_damage()) throw CorruptDatabaseError(*damage);
 }

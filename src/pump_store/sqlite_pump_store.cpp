@@ -21,6 +21,7 @@ constexpr const char* kCommandColumns =
     "destination, stream, sequence, kind, payload, created_at_ms, state, valve_outcome, "
     "updated_at_ms, request_id";
 constexpr int kCommandChecksumColumn = 10;
+constexpr int kSettingsChecksumColumn = 5;
 
 bool is_reading(const InboxMessage& message) { return message.kind != MessageKind::kValve; }
 
@@ -316,21 +317,19 @@ HeardDeviceMap SqlitePumpStore::load_heard_devices() const {
   return devices;
 }
 
-std::map<NodeId, SettingsRow> SqlitePumpStore::load_settings() const {
-  std::map<NodeId, SettingsRow> rows;
-  Query query = database_.start_query("SELECT * FROM settings");
-  while (query.fetch_row()) {
-    query.verify_checksum(5, "settings");
-    SettingsRow& row = rows[query.get_integer<NodeId>(0)];
-    const ByteView desired = query.get_blob(1);
-    row.desired.assign(desired.begin(), desired.end());
-    row.has_dropped_values = query.get_integer<bool>(4);
-    if (query.is_null(3)) continue;
-    const ByteView reported = query.get_blob(2);
-    row.reported.emplace(reported.begin(), reported.end());
-    row.reported_at = query.get_time(3);
-  }
-  return rows;
+SettingsRow SqlitePumpStore::load_settings(NodeId controller) const {
+  Query query = database_.start_query("SELECT * FROM settings WHERE controller = ?", controller);
+  if (!query.fetch_row()) return {};
+  if (!try_store_access([&] { query.verify_checksum(kSettingsChecksumColumn, "settings"); }))
+    return {.has_dropped_values = true};
+  const ByteView desired = query.get_blob(1);
+  SettingsRow row{.desired = {desired.begin(), desired.end()},
+                  .has_dropped_values = query.get_integer<bool>(4)};
+  if (query.is_null(3)) return row;
+  const ByteView reported = query.get_blob(2);
+  row.reported.emplace(reported.begin(), reported.end());
+  row.reported_at = query.get_time(3);
+  return row;
 }
 
 std::set<NodeId> SqlitePumpStore::load_assigned_ids() const {
@@ -358,6 +357,11 @@ std::vector<Command> SqlitePumpStore::load_queued_commands() const {
 void SqlitePumpStore::verify_commands() const {
   for (Query row = start_command_query(database_, ""); row.fetch_row();)
     row.verify_checksum(kCommandChecksumColumn, "commands");
+}
+
+void SqlitePumpStore::verify_settings() const {
+  for (Query row = database_.start_query("SELECT * FROM settings"); row.fetch_row();)
+    row.verify_checksum(kSettingsChecksumColumn, "settings");
 }
 
 std::vector<ReadingRange> SqlitePumpStore::load_ranges(NodeId source) const {

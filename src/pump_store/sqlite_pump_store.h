@@ -37,7 +37,7 @@ class SqlitePumpStore final : public PumpStore {
   std::set<NodeId> load_assigned_ids() const override;
   std::optional<std::uint16_t> load_table_version() const override;
   HeardDeviceMap load_heard_devices() const override;
-  std::map<NodeId, SettingsRow> load_settings() const override;
+  SettingsRow load_settings(NodeId controller) const override;
   std::vector<ReadingRange> load_ranges(NodeId source) const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;
@@ -94,6 +94,7 @@ class SqlitePumpStore final : public PumpStore {
 
   /// Reads every command, and throws CorruptDatabaseError if one is damaged.
   void verify_commands() const;
+  void verify_settings() const;
 
   /// Returns the command with this Command::request_id, or nullopt if that is empty or unknown.
   std::optional<Command> find_request(std::string_view request_id) const;

@@ -27,7 +27,7 @@ void run_settings_input(ByteView input) {
   };
   const Settings left = read_settings();
   const Settings right = read_settings();
-  const Settings merged = merge_settings(left, right, {"b"}).settings;
+  const Settings merged = merge_settings(left, right, Settings{}, {"b"}).settings;
   check_encoding(merged);
   for (const Setting& entry : right.entries) {
     check_property(entry.revision <= left.floor ||

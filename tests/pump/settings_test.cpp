@@ -124,6 +124,58 @@ TEST_F(SettingsTest, SettingsFollowAnAssignmentAndItsReturn) {
   expect_applied(pump, {{"a", 1}, {"b", 2}});
 }
 
+TEST_F(SettingsTest, OtherPumpsEvictionsUnsetOnlyDeliveredValues) {
+  deliver_changes(pump, {{"delivered", 1}});
+  controller.is_paused = true;
+  deliver_changes(pump, {{"pending", 2}});
+  move_controller(*pumps[1]);
+  pump.restart_node();
+  controller.restart_node();
+  run_for(2min);
+  deliver_changes(*pumps[1], {{"delivered", {}}});
+  for (char name = 'a'; name < 'h'; ++name) deliver_changes(*pumps[1], {{{name}, {}}});
+  move_controller(pump);
+  run_for(2min);
+  expect_applied(pump, {{"pending", 2}});
+}
+
+TEST_F(SettingsTest, EvictionsOfACutOffPumpUnsetNoValueOfTheNewOwner) {
+  deliver_changes(pump, {{"kept", 1}});
+  path.unreachable_ids = {kPumpId};
+  const SignedOrder move = sign_move(*pumps[1]);
+  pumps[1]->apply_order(move);
+  controller.apply_order(move);
+  run_for(2min);
+  deliver_changes(*pumps[1], {{"added", 2}});
+  for (char name = 'a'; name < 'f'; ++name) deliver_changes(pump, {{{name}, {}}});
+  EXPECT_FALSE(change_settings(pump, {{"f", {}}}));
+  path.unreachable_ids = {};
+  move_controller(pump);
+  run_for(3min);
+  expect_applied(pump, {{"added", 2}, {"kept", 1}});
+}
+
+TEST_F(SettingsTest, LaterChangeWinsOverOneThatPrecedesTheControllersArrival) {
+  const SignedOrder move = sign_move(*pumps[1]);
+  pumps[1]->apply_order(move);
+  deliver_changes(*pumps[1], {{"a", 20}, {"b", 20}});
+  deliver_changes(pump, {{"a", 30}});
+  apply_order(move);
+  run_for(2min);
+  expect_applied(*pumps[1], {{"a", 30}, {"b", 20}});
+}
+
+TEST_F(SettingsTest, ReportIsStoredOnceTheDiskRecovers) {
+  deliver_changes(pump, {{"a", 1}});
+  ASSERT_TRUE(change_settings(pump, {{"a", 2}}));
+  pump.disk.pump_store.set_disk_full(true);
+  run_for(30s);
+  pump.disk.pump_store.set_disk_full(false);
+  run_for(30s);
+  pump.restart_node();
+  EXPECT_EQ(list_values(get_status(pump).reported.value()), (SettingValues{{"a", 2}}));
+}
+
 TEST_F(SettingsTest, StandbyCannotChangeThem) {
   enable_failover({pumps[1]->identity.get_id()});
   run_for(1min);

@@ -2,10 +2,12 @@
 
 import json
 import shutil
+import signal
 from contextlib import closing
 
 import pytest
 from cli import test_valves
+from support.database_damage import flip_bit_in_value
 from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 
 device = test_valves.device
@@ -104,6 +106,33 @@ def test_bad_input_changes_nothing(station, run_on_node, settings, status, messa
     result = run_on_node(PUMP, "config", "set", "-c", RELAY, *settings, expected_status=status)
     assert message in result.stderr
     assert show_settings(run_on_node) == ("applied", {}, {})
+
+
+def test_change_of_all_omits_a_revoked_controller(station, run_on_node):
+    station.mesh.start_nodes(LEAF)
+    station.update_site(THIEF, block="South")
+    run_on_node(PUMP, "submit", station.mesh.network / "revoke.order")
+    change = ("config", "set", "dry=30", "--json", "--sites", station.site_list_path)
+    result = json.loads(run_on_node(PUMP, *change, "--all", "--wait").stdout)
+    assert [entry["controller"] for entry in result["controllers"]] == [RELAY, LEAF]
+    result = json.loads(run_on_node(PUMP, *change, "--block=South", expected_status=1).stdout)
+    assert result["counts"] == {"revoked": 1}
+
+
+def test_damaged_row_drops_only_its_own_pending_settings(station, run_on_node):
+    mesh = station.mesh
+    mesh.start_nodes(LEAF)
+    for node_id in (LEAF, RELAY):
+        station.deliver_readings(b"first contact", source=node_id)
+        mesh.stop_node(node_id)
+    run_on_node(PUMP, "config", "set", "--controller", RELAY, "damaged_name=1")
+    run_on_node(PUMP, "config", "set", "--controller", LEAF, "intact_name=2")
+    mesh.stop_node(PUMP, signal.SIGTERM)
+    flip_bit_in_value(station.directory / "station.db", b"damaged_name", 0)
+    mesh.start_nodes(PUMP, RELAY, LEAF)
+    wait_until(lambda: read_local_settings(mesh, LEAF) == {"intact_name": 2})
+    assert show_settings(run_on_node)[:2] == ("refused", {})
+    run_on_node(PUMP, "config", "set", "--controller", RELAY, "damaged_name=1", "--wait")
 
 
 def test_local_socket_refuses_settings_for_the_pump_itself(station, run_on_node):

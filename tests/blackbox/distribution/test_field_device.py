@@ -49,12 +49,38 @@ def test_actuator_follows_the_daemon_while_the_sensor_blocks(local_mesh, run_on_
 
 def test_actuator_is_off_after_each_stop_signal(local_mesh, run_on_node, device):
     open_valve(run_on_node, device, "20m")
-    for stop_signal in (signal.SIGQUIT, signal.SIGTSTP, signal.SIGUSR1, signal.SIGINT):
+    for stop_signal in (
+        signal.SIGQUIT, signal.SIGTSTP, signal.SIGUSR1, signal.SIGINT, signal.SIGVTALRM,
+        signal.SIGIO, signal.SIGPROF, signal.SIGSYS, signal.SIGRTMIN, signal.SIGSEGV,
+    ):
         device.process.send_signal(stop_signal)
         device.process.wait(TIMEOUT_S)
         assert device.actuator_path.read_text() == "0\n", stop_signal
         device.process = local_mesh.start_process(*device.process.args)
         device.wait_for_position(is_open=True)
+
+
+def test_actuator_follows_the_valve_in_a_background_job(local_mesh, run_on_node, device):
+    device.process.terminate()
+    device.process.wait(TIMEOUT_S)
+    # The kernel discards these signals for an orphaned process group.
+    process = local_mesh.start_process(*device.process.args, process_group=0)
+    for terminal_signal in (signal.SIGTTOU, signal.SIGTTIN):
+        open_valve(run_on_node, device, "20m")
+        process.send_signal(terminal_signal)
+        run_on_node(PUMP, "valve", "close", RELAY, "--wait")
+        device.wait_for_position(is_open=False)
+
+
+def test_oversized_reading_leaves_the_actuator_on(local_mesh, run_on_node, device):
+    device.process.terminate()
+    device.process.wait(TIMEOUT_S)
+    (local_mesh.directory / "sensor").write_bytes(bytes(70_000))
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration=20m", "--wait")
+    process = local_mesh.start_process(
+        *device.process.args, "--interval=0.1", stderr=subprocess.PIPE)
+    messages = [process.stderr.readline().split(maxsplit=2)[2] for _ in range(5)]
+    assert messages[1:] == ["valve open\n"] + ["the reading has 70000 bytes, over 200\n"] * 3
 
 
 def test_signal_at_any_line_of_an_open_turns_the_actuator_off(run_on_node, device):

@@ -53,6 +53,22 @@ def test_command_line_gives_an_outcome_per_valve(list_open_valves, station, run_
     run_valve("open", "--block=South", "--duration=25h", expected_status=2)
 
 
+def test_block_fails_while_a_site_of_another_pump_has_a_revoked_device(station, run_on_node):
+    def run_valve(*arguments, **options):
+        return run_on_node(PUMP, "valve", *arguments, "--sites", station.site_list_path, **options)
+
+    station.update_site(5, role="pump")
+    station.update_site(RELAY, site="Near", block="North")
+    station.update_site(THIEF, site="Far", block="North", pump_id=5)
+    run_on_node(PUMP, "submit", station.mesh.network / "revoke.order")
+    station.deliver_readings(b"after the revocation")
+    result = run_valve("open", "--block=North", "--duration=1m", "--json", expected_status=1)
+    [remaining] = json.loads(result.stdout)["remaining_pumps"]
+    assert (remaining["pump"], remaining["controllers"]) == (5, [THIEF])
+    station.update_site(THIEF, retired=True)
+    run_valve("open", "--block=North", "--duration=1m")
+
+
 def test_http_commands_a_block(list_open_valves, station):
     station.start_server()
     for fields in ({}, {"all": True}, {"all": True, "block": "South"}):

@@ -1,10 +1,9 @@
-"""Issues of settings across moves. Each test states the behaviour that the system lacks."""
+"""Settings follow a controller that is moved to another pump and back."""
 
 import json
 
 from cli.test_settings import read_local_settings
 from support import two_pump_farm
-from support.known_issues import KnownIssueError, mark_known_issue
 from support.local_mesh import LEAF, PUMP, RELAY, wait_until
 from support.two_pump_farm import OLD_PUMP
 
@@ -13,7 +12,6 @@ provisioned_network = two_pump_farm.provisioned_network
 EVICTING_NAME_COUNT = 7
 
 
-@mark_known_issue("another pump's eviction of an unrelated name drops an undelivered setting")
 def test_pending_setting_survives_a_move_and_a_return(local_mesh, run_fieldmesh, run_on_node):
     def move_relay(file_name, *arguments):
         run_fieldmesh("move", RELAY, *arguments, "--yes", "--output", file_name)
@@ -39,6 +37,5 @@ def test_pending_setting_survives_a_move_and_a_return(local_mesh, run_fieldmesh,
         run_config_command(PUMP, "unset", f"name_{index}", "--wait")
     move_relay("back.order", "--back")
     entry = wait_until(find_applied_entry)
-    if "dry" not in entry["desired"]:
-        raise KnownIssueError(entry)
+    assert entry["desired"] == {"dry": 30}
     assert read_local_settings(local_mesh, RELAY) == {"dry": 30}
