@@ -95,7 +95,7 @@ void Mesh::handle_transmit_result(const TransmitResult& result) {
   if (links_.transmitter.is_idle()) return;
   Neighbor* neighbor = links_.transmitter.complete_transmit(result);
   if (neighbor != nullptr) {
-    monitor_.record_transmission(*neighbor, links_.transmitter.get_frame_type());
+    monitor_.record_transmission(*neighbor, links_.transmitter.get_frame_type(), result);
     router_.update_link_cost(*neighbor);
   }
   links_.scheduler.get_active_source().handle_transmit_result(neighbor, result);

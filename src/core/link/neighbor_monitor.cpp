@@ -148,13 +148,15 @@ void NeighborMonitor::handle_status(Neighbor& sender, const StatusOutcome& outco
   links_.neighbors.set_state(sender, outcome.is_ready ? LinkState::kReady : LinkState::kMismatched);
 }
 
-void NeighborMonitor::record_transmission(Neighbor& neighbor, FrameType type) {
+void NeighborMonitor::record_transmission(Neighbor& neighbor, FrameType type,
+                                          const TransmitResult& result) {
   if (!neighbor.is_alive()) return;
   const Instant now = environment_.get_time();
   if (neighbor.quality.has_failed(now, neighbor.heard_at))
     return links_.neighbors.set_state(neighbor, LinkState::kSilent);
   check_suspicion(neighbor);
-  if (expects_answer(type)) {
+  // Failures make a dead link suspect by themselves, but acknowledgements can be forged.
+  if (expects_answer(type) && result.acknowledged_count > 0) {
     raise_phase(neighbor.index, Phase::kDelay,
                 now + kReachabilityTimeout + links_.scheduler.get_queueing_delay());
   }
@@ -287,8 +289,7 @@ void NeighborMonitor::transmit_next(Instant now) {
 
 bool NeighborMonitor::end_wait(const Neighbor& neighbor, Instant now) {
   const NeighborIndex index = neighbor.index;
-  if (phases_[index] == Phase::kDelay && neighbor.heard_at >= phase_started_at_[index] &&
-      neighbor.quality.get_failure_count() == 0) {
+  if (phases_[index] == Phase::kDelay && neighbor.heard_at >= phase_started_at_[index]) {
     reset_phase(index);
     return false;
   }

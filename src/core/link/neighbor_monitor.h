@@ -5,7 +5,7 @@
 // link that carries nothing costs nothing:
 //
 //   kIdle     No timer runs.
-//   kDelay    A frame that needs an answer was sent. Any authenticated frame confirms the link.
+//   kDelay    A frame that needs an answer was acknowledged. Any authenticated frame ends it.
 //   kHinted   Evidence that anyone can forge waits for a token.
 //   kNotify   One status is due.
 //   kQuery    Queries repeat with backoff until the link is ready or has failed.
@@ -68,7 +68,7 @@ class NeighborMonitor final : public FrameSource {
   void set_uplink(std::optional<NeighborIndex> index) { uplink_index_ = index; }
   void handle_status(Neighbor& sender, const StatusOutcome& outcome);
   /// Called after each unicast of any layer, once LinkQuality has its result.
-  void record_transmission(Neighbor& neighbor, FrameType type);
+  void record_transmission(Neighbor& neighbor, FrameType type, const TransmitResult& result);
 
   /// Sends statuses to the neighbour until it answers or is declared silent.
   void schedule_query(NeighborIndex index, Duration delay = {});

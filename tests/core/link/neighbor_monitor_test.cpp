@@ -8,6 +8,8 @@ namespace fieldmesh::test {
 namespace {
 
 constexpr NodeId kPeerId{3};
+constexpr TransmitResult kSuccess{.status = TransmitStatus::kSent, .acknowledged_count = 1};
+constexpr TransmitResult kFailure{.status = TransmitStatus::kNoAcknowledgement};
 
 /// The link layer alone. Its radio acknowledges frames, and it never answers them.
 class MonitorDevice final : public TestDevice, private Observer, private StatusExchange {
@@ -36,7 +38,7 @@ class MonitorDevice final : public TestDevice, private Observer, private StatusE
   void handle_transmit_result(const TransmitResult& result) override {
     Neighbor* neighbor = links.transmitter.complete_transmit(result);
     if (neighbor != nullptr)
-      monitor.record_transmission(*neighbor, links.transmitter.get_frame_type());
+      monitor.record_transmission(*neighbor, links.transmitter.get_frame_type(), result);
     links.scheduler.get_active_source().handle_transmit_result(neighbor, result);
   }
   void append_introduction(Neighbor& /*neighbor*/, Epoch /*epoch*/, Burst& /*frames*/) override {}
@@ -67,6 +69,15 @@ class NeighborMonitorTest : public testing::Test {
     return mesh.find_sent_frames(type, device.id).size();
   }
 
+  /// Reports `count` unanswered packets, 50 ms apart.
+  void fail_packets(int count) {
+    for (; count > 0; --count) {
+      peer.quality.record_result(kFailure, kControlFlow, device.get_time(), {});
+      monitor.record_transmission(peer, FrameType::kPacket, kFailure);
+      mesh.run_for(50ms);
+    }
+  }
+
   TestMesh mesh;
   MonitorDevice& device = mesh.add_device<MonitorDevice>(NodeId{2});
   NeighborMonitor& monitor = device.monitor;
@@ -82,7 +93,7 @@ TEST_F(NeighborMonitorTest, IdleLinkCostsNoFrameAndFallsSilent) {
 }
 
 TEST_F(NeighborMonitorTest, AuthenticatedFrameConfirmsALinkInUse) {
-  monitor.record_transmission(peer, FrameType::kPacket);
+  monitor.record_transmission(peer, FrameType::kPacket, kSuccess);
   mesh.run_for(1s);
   monitor.report_evidence(peer, Evidence::kBeacon);
   mesh.run_for(2 * kReachabilityTimeout);
@@ -90,7 +101,7 @@ TEST_F(NeighborMonitorTest, AuthenticatedFrameConfirmsALinkInUse) {
 }
 
 TEST_F(NeighborMonitorTest, NeighborThatOnlyAcknowledgesLosesItsLinkAndThenItsSession) {
-  monitor.record_transmission(peer, FrameType::kPacket);
+  monitor.record_transmission(peer, FrameType::kPacket, kSuccess);
   mesh.run_for(kReachabilityTimeout + 2 * kAnswerTimeout);
   EXPECT_FALSE(peer.is_alive());
   EXPECT_EQ(count_frames(FrameType::kHello), 1U);
@@ -112,12 +123,22 @@ TEST_F(NeighborMonitorTest, RestartOfOneNeighborEndsTheLinkToAnUnreachableNextHo
   EXPECT_FALSE(peer.is_alive());
 }
 
-TEST_F(NeighborMonitorTest, FrameBeforeAFailureDoesNotConfirmALink) {
-  monitor.record_transmission(peer, FrameType::kPacket);
+TEST_F(NeighborMonitorTest, LossBurstCausesNoQuery) {
+  fail_packets(10);
+  mesh.run_for(2 * kReachabilityTimeout);
+  peer.quality.record_result(kSuccess, kControlFlow, device.get_time(), {});
+  monitor.record_transmission(peer, FrameType::kPacket, kSuccess);
   monitor.report_evidence(peer, Evidence::kBeacon);
-  peer.quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow,
-                             device.get_time(), {});
-  mesh.run_for(kReachabilityTimeout + 10ms);
+  fail_packets(1);
+  mesh.run_for(2 * kReachabilityTimeout);
+  EXPECT_THAT(mesh.sent_frames, testing::IsEmpty());
+}
+
+TEST_F(NeighborMonitorTest, FrameBeforeLastingFailuresDoesNotConfirmALink) {
+  monitor.record_transmission(peer, FrameType::kPacket, kSuccess);
+  monitor.report_evidence(peer, Evidence::kBeacon);
+  fail_packets(22);
+  mesh.run_for(device.environment.get_reply_timeout());
   EXPECT_EQ(count_frames(FrameType::kStatus), 1U);
 }
 
