@@ -8,8 +8,6 @@
 
 namespace fieldmesh {
 
-using SummaryLinks = std::map<NodeId, SummaryLink>;
-
 class AttachmentExchange {
  public:
   AttachmentExchange(const TransportContext& context, SummaryLinks& links)

@@ -54,16 +54,21 @@ inline constexpr Duration kRollCallTimeout = 60s;
 // ---- Links ----
 
 inline constexpr Duration kLinkKeepaliveInterval = 20s;
+/// A peer that has been silent for this long is queried with expedited packets.
+inline constexpr Duration kLinkQueryDelay = 2 * kLinkKeepaliveInterval + 2s;
 /// Three keepalives. It is no shorter than kRollCallTimeout, so a dead pump's last summary is too
 /// old to answer the roll call that follows.
 inline constexpr Duration kLinkTimeout = 65s;
 /// The bounds of a link's retransmission timeout, which the route's round trip is added to.
 inline constexpr Duration kMinSummaryTimeout = 1s;
 inline constexpr Duration kMaxSummaryTimeout = 30s;
-/// An entry of a VersionList waits for others to share its segment: for the longest of these times
-/// and half of the link's round trip.
+/// An entry of a VersionList waits for others to share its segment: for the longest of this time,
+/// half of the link's round trip, and these frame times for each pump.
 inline constexpr Duration kMinVersionListDelay = 700ms;
-inline constexpr Duration kVersionListDelayPerPump = 60ms;
+inline constexpr int kListFrameTimesPerPump = 30;
+inline constexpr int kUrgentListFrameTimesPerPump = 10;
+/// An entry that is neither urgent nor an acknowledgement waits this many times as long.
+inline constexpr int kOfferDelayFactor = 4;
 /// Beyond a burst, a link sends one segment in this many frame times, but for urgent summaries.
 /// That is about a tenth of what a path carries.
 inline constexpr int kLinkSegmentFrameTimes = 40;
@@ -71,21 +76,23 @@ inline constexpr int kLinkBurstCount = 16;
 /// A summary that is sent again counts as this many more segments. Its first copy is usually only
 /// late, because of a congestion that the second would add to.
 inline constexpr int kRepairSegmentCount = 6;
-/// Unacknowledged segments of summaries that are not urgent. A link's rate thus falls as its path
-/// gets longer or congested.
+/// Unacknowledged segments of urgent records, and of the others. A link's rate thus falls as its
+/// path gets longer or congested.
 inline constexpr std::size_t kLinkWindowSize = 24;
-/// How long a subscription that delivers other summaries may lag before another link is asked.
-inline constexpr Duration kMaxSubscriptionLag = 30s;
-/// With at most this many pumps, an urgent summary takes every link.
+/// How long a record may lag while others arrive, before another link is asked for it.
+inline constexpr Duration kMaxRecordLag = 30s;
+/// With at most this many pumps, an urgent record takes every link.
 inline constexpr std::size_t kMaxFloodingPumpCount = 16;
-/// A relay with a backlog no longer avoids a failing link, so urgent summaries are this far apart.
-inline constexpr int kUrgentSummaryFrameTimes = 15;
+/// A relay with a backlog no longer avoids a failing link, so urgent segments are this far apart.
+inline constexpr int kUrgentSegmentFrameTimes = 15;
 /// The routes change after a rotation, so a path is woken several times in each kPathWakeTime.
 inline constexpr Duration kPathWakeInterval = kPathWakeTime / 3;
 /// How long the direct link to an overdue pump is tried, and how long until the next attempt. Its
 /// route may take a search of the whole mesh.
 inline constexpr Duration kDirectLinkTime = 2min;
 inline constexpr Duration kDirectLinkInterval = 1h;
+/// A pump waits this many frame times for each hop that the lists of a new direct link will take.
+inline constexpr int kDirectLinkFrameTimesPerHop = 50;
 /// Only a pump that has been unreachable for this long is searched for. Congestion makes many pumps
 /// overdue at once, and searches for all of them would overflow every node's route table.
 inline constexpr Duration kPumpSearchDelay = 10min;

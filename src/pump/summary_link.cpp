@@ -7,6 +7,7 @@ namespace {
 
 /// Bounds the queue while the mesh takes no segment. Timeouts repeat what is dropped.
 constexpr std::size_t kMaxLinkQueueSize = 2 * kMaxPumpCount + 32;
+constexpr std::size_t kMaxPeerRecordCount = 2 * kMaxPumpCount * kRecordKinds.size();
 /// With shorter links, the paths of a flood would keep a large part of the mesh awake, for little
 /// gain.
 constexpr std::uint32_t kMinWokenRouteCost = 16;
@@ -14,39 +15,71 @@ constexpr std::uint32_t kMinWokenRouteCost = 16;
 constexpr std::uint32_t kDoubleWeightRouteCost = 64;
 /// Each pump on a path checks the signature, and paces its link.
 constexpr std::uint32_t kPumpWeight = 4;
-/// A reverse path has no alternate next hops, and its length is unknown.
-constexpr std::uint32_t kReversePathWeight = 1024;
+/// A reverse path has no alternate next hops, and its length is unknown. A direct link ends soon.
+constexpr std::uint32_t kLastResortWeight = 1024;
 constexpr Duration kMinOfferDelay = 100ms;
+
+bool can_append(FragmentList fragments, ByteView record) {
+  if (record.size() > SummaryFragment::kMaxContentBytes) return false;
+  fragments.emplace_back().content.assign(record);
+  return count_encoded_bytes(fragments) <= kMaxLinkBodyBytes;
+}
 
 }  // namespace
 
-SummaryLink::SummaryLink(const TransportContext& context, const KnownPumps& pumps,
-                         const Subscriptions& subscriptions, NodeId peer_id)
+SummaryLink::SummaryLink(const TransportContext& context, const OverlayStore& store, NodeId peer_id)
     : context_(context),
-      pumps_(pumps),
-      subscriptions_(subscriptions),
+      store_(store),
       peer_id_(peer_id),
       link_id_(static_cast<std::uint32_t>(context.generate_u64())),
       route_cost_(context.network.get_route_cost(peer_id)),
-      created_at_(context.clock.get_time()) {}
+      selected_at_(context.clock.get_time()) {}
 
-void SummaryLink::set_selected(bool is_selected) {
-  if (std::exchange(is_selected_, is_selected) == is_selected) return;
-  list_at_ = {};
-  if (is_selected && !is_selected_by_peer_ && is_alive()) restart_link();
+void SummaryLink::set_own_role(LinkRole role) {
+  if (own_role_ == role) return;
+  const LinkRole previous_role = get_role();
+  own_role_ = role;
+  if (is_alive()) list_at_ = {};
+  if (previous_role != LinkRole::kNone) return;
+  selected_at_ = get_time();
+  if (is_alive()) restart_link();
 }
 
 bool SummaryLink::has_failed() const {
-  return !is_alive() && get_time() > created_at_ + get_timeout(3);
+  return !is_alive() && get_time() > selected_at_ + get_timeout(3);
 }
 
 bool SummaryLink::is_unused() const {
-  return !is_active() && queue_.empty() && !is_alive() && get_time() > created_at_ + kLinkTimeout;
+  return !is_active() && queue_.empty() && !is_alive() && get_time() > selected_at_ + kLinkTimeout;
 }
 
 bool SummaryLink::take_loss() {
-  if (!heard_at_ || is_alive() || (!is_selected_ && !is_selected_by_peer_)) return false;
+  if (!heard_at_ || is_alive() || std::max(own_role_, peer_role_) == LinkRole::kNone) return false;
   return !std::exchange(is_loss_reported_, true);
+}
+
+std::uint32_t SummaryLink::get_weight() const {
+  if (route_cost_ == 0 || get_role() == LinkRole::kRepair) return kLastResortWeight;
+  return kPumpWeight + route_cost_ + route_cost_ * route_cost_ / kDoubleWeightRouteCost;
+}
+
+OverlayDistance SummaryLink::compute_offered_distance(NodeId pump_id) const {
+  std::uint32_t distance = 0;
+  if (pump_id != context_.identity.get_id()) {
+    const auto subscription = store_.subscriptions.find(pump_id);
+    if (subscription == store_.subscriptions.end() || subscription->second.source_id == peer_id_)
+      return kMaxOverlayDistance;
+    distance = subscription->second.distance;
+  }
+  return static_cast<OverlayDistance>(
+      std::min<std::uint32_t>(distance + get_weight(), kMaxOverlayDistance));
+}
+
+std::optional<OverlayDistance> SummaryLink::find_distance(NodeId pump_id) const {
+  const auto pump = peer_pumps_.find(pump_id);
+  if (!is_active() || !is_alive() || pump == peer_pumps_.end() || pump->second.is_subscribed)
+    return std::nullopt;
+  return pump->second.distance;
 }
 
 Duration SummaryLink::estimate_round_trip() const {
@@ -64,63 +97,58 @@ Duration SummaryLink::get_timeout(unsigned attempt_count) const {
          compute_backoff(kMinSummaryTimeout, attempt_count, kMaxSummaryTimeout);
 }
 
-Duration SummaryLink::get_list_delay(bool is_urgent) const {
-  const int pump_count = is_urgent ? 0 : static_cast<int>(pumps_.size());
-  return std::max(
-      {kMinVersionListDelay, pump_count * kVersionListDelayPerPump, estimate_round_trip() / 2});
+Duration SummaryLink::get_list_delay(bool is_urgent, bool is_acknowledgement) const {
+  const int frame_times = is_urgent ? kUrgentListFrameTimesPerPump : kListFrameTimesPerPump;
+  const Duration delay = std::max({kMinVersionListDelay, estimate_round_trip() / 2,
+                                   static_cast<int>(store_.introductions.size()) * frame_times *
+                                       context_.network.get_frame_time()});
+  return std::min(is_urgent || is_acknowledgement ? delay : kOfferDelayFactor * delay,
+                  kLinkKeepaliveInterval);
 }
 
-Duration SummaryLink::get_push_timeout(const KnownPump& pump, unsigned attempt_count) const {
+Duration SummaryLink::get_offer_timeout(RecordId id, const Offer& offer) const {
+  const bool is_urgent = store_.records.at(id).is_urgent;
   // The estimate of the round trip is for a busy path whose relays sleep.
-  return get_list_delay(pump.is_urgent()) +
-         (pump.is_urgent() && attempt_count == 0 ? get_timeout(1) / 2 : get_timeout(attempt_count));
+  return get_list_delay(is_urgent, is_pushed(id, offer)) + (is_urgent && offer.attempt_count == 0
+                                                                ? get_timeout(1) / 2
+                                                                : get_timeout(offer.attempt_count));
 }
 
-std::uint32_t SummaryLink::get_weight() const {
-  if (route_cost_ == 0) return kReversePathWeight;
-  return kPumpWeight + route_cost_ + route_cost_ * route_cost_ / kDoubleWeightRouteCost;
+SummaryVersion SummaryLink::get_peer_version(RecordId id) const {
+  const auto record = peer_records_.find(id);
+  return record != peer_records_.end() ? record->second.version : 0;
 }
 
-OverlayDistance SummaryLink::compute_offered_distance(NodeId pump_id) const {
-  std::uint32_t distance = 0;
-  if (pump_id != context_.identity.get_id()) {
-    const auto subscription = subscriptions_.find(pump_id);
-    if (subscription == subscriptions_.end() || subscription->second.source_id == peer_id_)
-      return kMaxOverlayDistance;
-    distance = subscription->second.distance;
-  }
-  return static_cast<OverlayDistance>(
-      std::min<std::uint32_t>(distance + get_weight(), kMaxOverlayDistance));
+std::optional<Instant> SummaryLink::find_lag_start(RecordId id) const {
+  const auto record = peer_records_.find(id);
+  return record != peer_records_.end() ? record->second.lag_started_at : std::nullopt;
 }
 
-const VersionEntry& SummaryLink::get_peer_entry(NodeId pump_id) const {
-  static constexpr VersionEntry kNoEntry;
-  const auto entry = peer_entries_.find(pump_id);
-  return entry != peer_entries_.end() ? entry->second : kNoEntry;
+bool SummaryLink::is_subscribed(NodeId pump_id) const {
+  const auto pump = peer_pumps_.find(pump_id);
+  return pump != peer_pumps_.end() && pump->second.is_subscribed;
 }
 
-std::optional<OverlayDistance> SummaryLink::find_distance(NodeId pump_id) const {
-  const VersionEntry& entry = get_peer_entry(pump_id);
-  if (!is_active() || !is_alive() || entry.version == 0 || entry.is_subscribed) return std::nullopt;
-  return entry.distance;
+bool SummaryLink::is_flooding() const {
+  return store_.introductions.size() <= kMaxFloodingPumpCount && get_role() == LinkRole::kRegular;
 }
 
-bool SummaryLink::is_pushed(NodeId pump_id) const {
-  const VersionEntry& entry = get_peer_entry(pump_id);
-  if (entry.is_subscribed || entry.is_requested ||
-      (is_flooding() && pumps_.at(pump_id).is_urgent()))
+bool SummaryLink::is_pushed(RecordId id, const Offer& offer) const {
+  if (offer.is_requested || is_subscribed(id.pump_id) ||
+      (is_flooding() && store_.records.at(id).is_urgent))
     return true;
-  // An offer and a subscription at each link would add two trips to a first summary. So
-  // it follows the subscriptions to the pump that it has come from.
-  const auto subscription = subscriptions_.find(pump_id);
-  return entry.version == 0 && subscription != subscriptions_.end() &&
-         get_peer_entry(subscription->second.source_id).is_subscribed;
+  // An offer and a subscription at each link would add two trips to a first record. So it follows
+  // the subscriptions to the pump that it has come from.
+  const auto subscription = store_.subscriptions.find(id.pump_id);
+  return !peer_pumps_.contains(id.pump_id) && subscription != store_.subscriptions.end() &&
+         is_subscribed(subscription->second.source_id);
 }
 
 bool SummaryLink::prepare_codec() {
-  if (const auto peer = pumps_.find(peer_id_); !codec_ && peer != pumps_.end()) {
-    codec_ = SummaryCodec::create_codec(context_.crypto, context_.identity,
-                                        peer->second.introduction.certificate);
+  const auto peer = store_.introductions.find(peer_id_);
+  if (!codec_ && peer != store_.introductions.end()) {
+    codec_ =
+        SummaryCodec::create_codec(context_.crypto, context_.identity, peer->second.certificate);
   }
   return codec_.has_value();
 }
@@ -135,65 +163,100 @@ std::optional<LinkMessage> SummaryLink::open_message(ByteView segment) {
   const bool was_active = is_active() && is_alive();
   heard_at_ = get_time();
   is_loss_reported_ = false;
-  contact_attempt_count_ = 0;
+  query_at_ = get_time() + kLinkQueryDelay;
+  query_count_ = 0;
   const auto* list = std::get_if<VersionList>(&message->body);
-  if (list != nullptr) is_selected_by_peer_ = list->is_selected;
+  if (list != nullptr) peer_role_ = list->role;
   if (std::exchange(peer_link_id_, message->link_id) != message->link_id) {
-    peer_entries_.clear();
+    peer_pumps_.clear();
+    peer_records_.clear();
     restart_link();
   } else if (!was_active && is_active()) {
     restart_link();
   }
+  if (std::holds_alternative<FragmentList>(message->body)) ++unacknowledged_segment_count_;
   if (list == nullptr) return message;
+  if (list->is_query) list_at_ = {};
   for (const VersionEntry& entry : list->entries) handle_entry(entry);
   return message;
 }
 
+SummaryLink::PeerRecord* SummaryLink::record_peer_version(RecordId id, SummaryVersion version) {
+  if (!store_.introductions.contains(id.pump_id) && !peer_records_.contains(id) &&
+      peer_records_.size() >= kMaxPeerRecordCount)
+    return nullptr;
+  PeerRecord& record = peer_records_[id];
+  if (const auto offer = offers_.find(id); offer != offers_.end()) {
+    const SummaryVersion sent_version = offer->second.sent_version;
+    if (record.version < sent_version && sent_version <= version) acknowledged_at_ = get_time();
+    if (version >= store_.get_version(id)) offers_.erase(offer);
+  }
+  record.version = std::max(record.version, version);
+  return &record;
+}
+
 void SummaryLink::handle_entry(const VersionEntry& entry) {
-  const bool is_known = pumps_.contains(entry.pump_id);
-  if (!is_known && !peer_entries_.contains(entry.pump_id) &&
-      peer_entries_.size() >= 2 * kMaxPumpCount)
-    return;
-  const bool was_pushed = is_known && is_pushed(entry.pump_id);
-  VersionEntry& stored = peer_entries_[entry.pump_id];
-  const SummaryVersion version = std::max(stored.version, entry.version);
-  stored = entry;
-  stored.version = version;
-  if (entry.is_overdue) schedule_entry(entry.pump_id, get_list_delay(/*is_urgent=*/true));
-  if (is_known && !was_pushed && is_pushed(entry.pump_id)) start_push(entry.pump_id);
+  PeerRecord* record = record_peer_version(entry.id, entry.version);
+  if (record == nullptr) return;
+  const NodeId pump_id = entry.id.pump_id;
+  std::vector<RecordId> listed_ids;
+  for (const RecordKind kind : kRecordKinds) {
+    const auto offer = offers_.find({pump_id, kind});
+    if (offer != offers_.end() && !is_pushed(offer->first, offer->second))
+      listed_ids.push_back(offer->first);
+  }
+  PeerPump& pump = peer_pumps_[pump_id];
+  pump.is_subscribed = entry.is_subscribed;
+  if (pump.distance || entry.version > 0) pump.distance = entry.distance;
+  if (entry.is_overdue) {
+    schedule_entry(entry.id, get_list_delay(entry.is_urgent, /*is_acknowledgement=*/true));
+    if (entry.version > store_.get_version(entry.id) && !record->lag_started_at)
+      record->lag_started_at = get_time();
+  }
+  if (entry.is_requested && offers_.contains(entry.id)) offers_.at(entry.id).is_requested = true;
+  for (const RecordId id : listed_ids) {
+    if (is_pushed(id, offers_.at(id))) start_offer(id);
+  }
 }
 
 void SummaryLink::restart_link() {
-  pushes_.clear();
-  for (const auto& [pump_id, pump] : pumps_) {
-    if (!pump.latest) continue;
-    schedule_entry(pump_id, {});
-    // The peer first lists what it has.
-    pushes_[pump_id] = {get_time() + get_push_timeout(pump, 0)};
-  }
+  offers_.clear();
   list_at_ = {};
+  if (!is_active()) return;
+  for (const auto& [id, record] : store_.records) {
+    schedule_entry(id, {});
+    if (get_peer_version(id) >= record.version) continue;
+    // The peer first lists what it has.
+    Offer& offer = offers_[id];
+    offer.due_at = get_time() + get_offer_timeout(id, offer);
+  }
 }
 
 std::optional<ByteVector> SummaryLink::add_fragment(const SummaryFragment& fragment) {
-  const auto pump = pumps_.find(fragment.pump_id);
-  if (pump == pumps_.end()) return std::nullopt;
+  if (!store_.introductions.contains(fragment.id.pump_id)) return std::nullopt;
   fragment_at_ = get_time();
-  ++unacknowledged_fragment_count_;
-  SummaryVersion& peer_version = peer_entries_[fragment.pump_id].version;
-  peer_version = std::max(peer_version, fragment.version);
-  if (fragment.version <= pump->second.get_version()) {
-    schedule_entry(fragment.pump_id, get_list_delay(pump->second.is_urgent()));
+  // A first record may come before its offer.
+  PeerPump& pump = peer_pumps_[fragment.id.pump_id];
+  pump.distance = pump.distance.value_or(kMaxOverlayDistance);
+  const auto offer = offers_.find(fragment.id);
+  const bool has_crossed = offer != offers_.end() && offer->second.sent_version == fragment.version;
+  PeerRecord& record = *record_peer_version(fragment.id, fragment.version);
+  if (fragment.version <= store_.get_version(fragment.id)) {
+    const bool is_urgent = fragment.version > 0 && store_.records.at(fragment.id).is_urgent;
+    // Two copies that have crossed acknowledge each other.
+    if (!has_crossed)
+      schedule_entry(fragment.id, get_list_delay(is_urgent, /*is_acknowledgement=*/true));
     return std::nullopt;
   }
-  Assembly& assembly = assemblies_[fragment.pump_id];
-  if (fragment.version < assembly.version) return std::nullopt;
-  if (fragment.version > assembly.version) assembly = {fragment.version};
-  assembly.fragments[fragment.index].assign(fragment.content.begin(), fragment.content.end());
-  if (assembly.fragments.size() < fragment.count) return std::nullopt;
+  if (fragment.version < record.assembled_version) return std::nullopt;
+  if (std::exchange(record.assembled_version, fragment.version) < fragment.version)
+    record.fragments.clear();
+  record.fragments[fragment.index] = fragment;
+  const SummaryFragment& last = record.fragments.rbegin()->second;
+  if (!last.is_last || record.fragments.size() <= last.index) return std::nullopt;
   ByteVector bytes;
-  for (const auto& [index, content] : assembly.fragments)
-    bytes.insert(bytes.end(), content.begin(), content.end());
-  assemblies_.erase(fragment.pump_id);
+  for (const auto& [index, part] : std::exchange(record.fragments, {}))
+    bytes.insert(bytes.end(), part.content.begin(), part.content.end());
   return bytes;
 }
 
@@ -203,195 +266,244 @@ void SummaryLink::handle_introduction(bool is_request) {
   } else if (codec_) {
     return;
   }
-  if (is_selected_) list_at_ = {};
+  if (is_active()) list_at_ = {};
 }
 
-VersionEntry& SummaryLink::schedule_entry(NodeId pump_id, Duration delay) {
-  const bool opens_window = unacknowledged_fragment_count_ >= kLinkWindowSize / 2;
+VersionEntry& SummaryLink::schedule_entry(RecordId id, Duration delay) {
+  const bool opens_window = unacknowledged_segment_count_ >= kLinkWindowSize / 2;
   list_at_ = std::min(list_at_, get_time() + (opens_window ? 0s : delay));
-  return unlisted_entries_[pump_id];
+  return unlisted_entries_[id];
 }
 
-void SummaryLink::schedule_summary(NodeId pump_id) {
-  if (!is_active()) return;
-  const KnownPump& pump = pumps_.at(pump_id);
-  if (!listed_distances_.contains(pump_id)) {
+void SummaryLink::schedule_record(RecordId id) {
+  const OverlayRecord& record = store_.records.at(id);
+  bool was_received = false;
+  if (const auto peer_record = peer_records_.find(id); peer_record != peer_records_.end()) {
+    peer_record->second.lag_started_at.reset();
+    was_received = peer_record->second.assembled_version == record.version;
+  }
+  if (!is_active() || !is_alive()) return;
+  if (get_peer_version(id) < record.version) {
+    start_offer(id);
+  } else {
+    offers_.erase(id);
+  }
+  if (!listed_distances_.contains(id.pump_id)) {
     // The peer may be waiting for its first offer.
-    schedule_entry(pump_id, std::max(kMinOfferDelay, estimate_round_trip() / 4));
-  } else if (!is_pushed(pump_id) || get_peer_entry(pump_id).version >= pump.get_version()) {
-    // Otherwise the summary itself tells the peer that this pump has it.
-    schedule_entry(pump_id, get_list_delay(pump.is_urgent()));
+    schedule_entry(id, std::max(kMinOfferDelay, estimate_round_trip() / 4));
+  } else if (!offers_.contains(id) || !is_pushed(id, offers_.at(id))) {
+    // Otherwise the record itself tells the peer that this pump has it.
+    schedule_entry(id, get_list_delay(record.is_urgent, was_received));
   }
-  start_push(pump_id);
 }
 
-void SummaryLink::start_push(NodeId pump_id) {
-  const KnownPump& pump = pumps_.at(pump_id);
-  Push& push = pushes_.try_emplace(pump_id, Push{kNever}).first->second;
-  // A push that waits for its first attempt keeps its turn.
-  if (std::exchange(push.attempt_count, 0) > 0) push.due_at = kNever;
-  Instant due_at = std::max(get_time(), pump.forward_at);
-  if (!is_pushed(pump_id)) {
-    due_at += get_push_timeout(pump, 0);
-  } else if (pump.is_urgent() && due_at == get_time() && push.sent_version != pump.get_version()) {
-    due_at = {};  // Ahead of all others.
-  }
-  push.due_at = std::min(push.due_at, due_at);
+void SummaryLink::start_offer(RecordId id) {
+  Offer& offer = offers_[id];
+  // An offer that waits for its first attempt keeps its turn.
+  if (std::exchange(offer.attempt_count, 0) > 0) offer.due_at = kNever;
+  const Instant start = std::max(get_time(), store_.records.at(id).forward_at);
+  offer.due_at =
+      std::min(offer.due_at, is_pushed(id, offer) ? start : start + get_offer_timeout(id, offer));
 }
+
+void SummaryLink::request_record(RecordId id) { schedule_entry(id, {}).is_requested = true; }
 
 void SummaryLink::schedule_subscription(NodeId pump_id) {
-  const bool is_source = subscriptions_.at(pump_id).source_id == peer_id_;
-  schedule_entry(pump_id, is_source ? 0s : get_list_delay(/*is_urgent=*/true));
-}
-
-void SummaryLink::request_summary(NodeId pump_id) {
-  schedule_entry(pump_id, {}).is_requested = true;
+  const bool is_source = store_.subscriptions.at(pump_id).source_id == peer_id_;
+  schedule_entry({pump_id},
+                 is_source ? 0s : get_list_delay(/*is_urgent=*/true, /*is_acknowledgement=*/true));
 }
 
 void SummaryLink::refresh_distances() {
   if (const std::uint32_t cost = context_.network.get_route_cost(peer_id_)) route_cost_ = cost;
-  std::erase_if(listed_distances_,
-                [this](const auto& entry) { return !pumps_.contains(entry.first); });
   if (!is_active() || !is_alive()) return;
   for (const auto& [pump_id, listed] : listed_distances_) {
     // The threshold also ends the counting in a loop, which each further round changes less.
     if (std::abs(compute_offered_distance(pump_id) - listed) > listed / 8 + int{kPumpWeight})
-      schedule_entry(pump_id, get_list_delay(/*is_urgent=*/false));
+      schedule_entry({pump_id}, get_list_delay(/*is_urgent=*/false, /*is_acknowledgement=*/true));
   }
 }
 
-void SummaryLink::expedite_retries() {
-  contact_attempt_count_ = 0;
-  if (!is_active()) return;
-  if (!is_alive()) list_at_ = {};
-  for (auto& [pump_id, push] : pushes_) {
-    if (push.attempt_count <= 1) continue;
-    push.due_at = get_time();
-    push.attempt_count = 1;
+void SummaryLink::handle_state_change() {
+  std::erase_if(offers_,
+                [this](const auto& entry) { return !store_.records.contains(entry.first); });
+  std::erase_if(listed_distances_,
+                [this](const auto& entry) { return !store_.introductions.contains(entry.first); });
+  query_count_ = 0;
+  if (!is_alive()) query_at_ = {};
+  for (auto& [id, offer] : offers_) {
+    if (offer.attempt_count <= 1) continue;
+    offer.due_at = get_time();
+    offer.attempt_count = 1;
   }
 }
 
 void SummaryLink::wake_path(std::span<const NodeId> pump_ids) {
-  const auto is_subscribed = [this](NodeId id) { return get_peer_entry(id).is_subscribed; };
   const std::uint32_t cost = context_.network.get_route_cost(peer_id_);
-  const bool is_useful = is_flooding() ? cost >= kMinWokenRouteCost
-                                       : cost > 1 && std::ranges::any_of(pump_ids, is_subscribed);
-  if (is_useful && is_active() && is_alive() && queue_.empty())
-    queue_.push_back({.is_urgent = true});  // See Packet::wakes_path().
+  const bool is_useful =
+      is_flooding() ? cost >= kMinWokenRouteCost
+                    : cost > 1 && std::ranges::any_of(
+                                      pump_ids, std::bind_front(&SummaryLink::is_subscribed, this));
+  if (is_useful && is_active() && is_alive() && urgent_at_ <= get_time() - kPathWakeInterval)
+    queue_segment({}, /*is_urgent=*/true);  // See Packet::wakes_path().
 }
 
 Instant SummaryLink::run_timers() {
+  if (!is_active()) offers_.clear();
+  if (!is_alive()) return run_list_timers();
+  const Instant overdue_at = schedule_overdue_entries();
+  const Instant urgent_at = queue_.empty() ? queue_pushes(/*is_urgent=*/true) : kNever;
+  const Instant list_at = run_list_timers();
+  const Instant push_at = queue_.empty() ? queue_pushes(/*is_urgent=*/false) : kNever;
+  return std::min({overdue_at, urgent_at, list_at, push_at});
+}
+
+Instant SummaryLink::run_list_timers() {
+  const auto get_deadline = [this] { return std::min(list_at_, is_active() ? query_at_ : kNever); };
   const Instant now = get_time();
-  std::erase_if(pushes_, [this](const auto& entry) {
-    const auto pump = pumps_.find(entry.first);
-    return pump == pumps_.end() ||
-           get_peer_entry(entry.first).version >= pump->second.get_version();
-  });
-  const bool may_push = is_alive() && is_active();
-  const Instant overdue_at = may_push ? schedule_overdue_entries() : kNever;
-  if (now >= list_at_) {
-    if (prepare_codec()) {
-      queue_version_lists();
-    } else if (is_selected_) {
-      queue_introduction(context_.identity.get_id(), /*is_request=*/true);
-    }
-    const Duration interval =
-        is_alive() ? kLinkKeepaliveInterval : get_timeout(contact_attempt_count_++);
-    list_at_ = is_active() ? now + interval : kNever;
+  if (now < get_deadline()) return get_deadline();
+  const bool is_query = is_active() && now >= query_at_;
+  if (is_query) query_at_ = now + get_timeout(is_alive() ? 3 : query_count_++);
+  list_at_ = is_active() && is_alive() ? now + kLinkKeepaliveInterval : kNever;
+  if (prepare_codec()) {
+    queue_version_lists(is_query);
+  } else if (is_active()) {
+    queue_introduction(context_.identity.get_id(), /*is_request=*/true);
   }
-  return std::min({list_at_, overdue_at, may_push && queue_.empty() ? queue_next_push() : kNever});
+  return get_deadline();
 }
 
 Instant SummaryLink::schedule_overdue_entries() {
   const Instant now = get_time();
   Instant deadline = kNever;
-  for (auto& [pump_id, push] : pushes_) {
-    if (is_pushed(pump_id)) continue;
-    if (now >= push.due_at) {
-      const KnownPump& pump = pumps_.at(pump_id);
-      schedule_entry(pump_id, get_list_delay(pump.is_urgent()) / 2).is_overdue = true;
-      push.due_at = now + get_push_timeout(pump, ++push.attempt_count);
+  for (auto& [id, offer] : offers_) {
+    if (is_pushed(id, offer)) continue;
+    if (now >= offer.due_at) {
+      const bool is_urgent = store_.records.at(id).is_urgent;
+      schedule_entry(id, get_list_delay(is_urgent, /*is_acknowledgement=*/true) / 2).is_overdue =
+          true;
+      ++offer.attempt_count;
+      offer.due_at = now + get_offer_timeout(id, offer);
     }
-    deadline = std::min(deadline, push.due_at);
+    deadline = std::min(deadline, offer.due_at);
   }
   return deadline;
 }
 
-bool SummaryLink::is_in_flight(NodeId pump_id, const Push& push) const {
-  return push.sent_version > get_peer_entry(pump_id).version && is_pushed(pump_id);
+std::vector<std::pair<Instant, RecordId>> SummaryLink::list_pushes(bool is_urgent) const {
+  const auto is_selected = [&](RecordId id, const Offer& offer) {
+    return store_.records.at(id).is_urgent == is_urgent && is_pushed(id, offer);
+  };
+  const auto is_in_flight = [this](RecordId id, const Offer& offer) {
+    return offer.sent_version > get_peer_version(id);
+  };
+  std::size_t in_flight_count = 0;
+  for (const auto& [id, offer] : offers_) {
+    if (is_selected(id, offer) && is_in_flight(id, offer))
+      in_flight_count += offer.sent_segment_count;
+  }
+  const bool has_room = in_flight_count < kLinkWindowSize;
+  // While the peer acknowledges other records, a missing one is probably still queued on the path.
+  const Instant stalled_at = acknowledged_at_ + get_timeout(0);
+  std::vector<std::pair<Instant, RecordId>> pushes;
+  for (const auto& [id, offer] : offers_) {
+    if (!is_selected(id, offer) || !(has_room || is_in_flight(id, offer))) continue;
+    const bool is_repeat = offer.attempt_count > 0 && !is_urgent;
+    pushes.emplace_back(
+        is_repeat ? std::clamp(stalled_at, offer.due_at, offer.due_at + kMaxSummaryTimeout)
+                  : offer.due_at,
+        id);
+  }
+  std::ranges::sort(pushes);
+  return pushes;
 }
 
-Instant SummaryLink::queue_next_push() {
-  std::size_t in_flight_count = 0;
-  for (const auto& [pump_id, push] : pushes_)
-    in_flight_count += is_in_flight(pump_id, push) ? push.sent_segment_count : 0;
-  const auto get_due_time = [&](const auto& entry) {
-    const auto& [pump_id, push] = entry;
-    const bool fits_window =
-        in_flight_count < kLinkWindowSize || push.skips_bucket() || is_in_flight(pump_id, push);
-    return fits_window && is_pushed(pump_id) ? push.due_at : kNever;
+Instant SummaryLink::queue_pushes(bool is_urgent) {
+  const auto pushes = list_pushes(is_urgent);
+  if (pushes.empty()) return kNever;
+  const auto get_push_time = [&](const std::pair<Instant, RecordId>& push) {
+    const bool skips_bucket = is_urgent && offers_.at(push.second).attempt_count == 0;
+    const Instant free_at =
+        urgent_at_ ? *urgent_at_ + kUrgentSegmentFrameTimes * context_.network.get_frame_time()
+                   : Instant{};
+    return std::max(push.first, skips_bucket ? free_at : get_send_time());
   };
-  const auto next = std::ranges::min_element(pushes_, {}, get_due_time);
-  if (next == pushes_.end() || get_due_time(*next) == kNever) return kNever;
-  auto& [pump_id, push] = *next;
-  const Instant send_at = push.skips_bucket() ? urgent_at_ : std::max(push.due_at, get_send_time());
-  if (send_at > get_time()) return send_at;
-  const KnownPump& pump = pumps_.at(pump_id);
-  const bool needs_introduction = get_peer_entry(pump_id).version == 0 && pump_id != peer_id_;
-  if (needs_introduction) queue_introduction(pump_id, /*is_request=*/false);
-  queue_summary(pump);
-  push.sent_segment_count =
-      SummaryFragment::count_fragments(pump.latest->bytes.size()) + (needs_introduction ? 1 : 0);
-  urgent_at_ = get_time() + kUrgentSummaryFrameTimes * context_.network.get_frame_time();
-  if (std::exchange(push.sent_version, pump.get_version()) == pump.get_version())
-    consume_tokens(kRepairSegmentCount);
-  push.due_at = get_time() + get_push_timeout(pump, push.attempt_count++);
+  const auto first = std::ranges::min_element(pushes, {}, get_push_time);
+  if (get_push_time(*first) > get_time()) return get_push_time(*first);
+  FragmentList fragments;
+  add_record(first->second, fragments);
+  for (const auto& [due_at, id] : pushes) {
+    if (id != first->second && due_at <= get_time() &&
+        can_append(fragments, store_.records.at(id).bytes))
+      add_record(id, fragments);
+  }
+  queue_message(std::move(fragments), is_urgent);
   return get_time();
 }
 
-void SummaryLink::queue_introduction(NodeId pump_id, bool is_request) {
+void SummaryLink::add_record(RecordId id, FragmentList& fragments) {
+  const OverlayRecord& record = store_.records.at(id);
+  Offer& offer = offers_.at(id);
+  const auto shows_pump = [&](RecordKind kind) {
+    const auto other = offers_.find({id.pump_id, kind});
+    return get_peer_version({id.pump_id, kind}) > 0 ||
+           (offer.attempt_count == 0 && other != offers_.end() && other->second.sent_version > 0);
+  };
+  // A record that shares a segment adds nothing to the window.
+  offer.sent_segment_count =
+      fragments.empty() ? SummaryFragment::count_fragments(record.bytes.size()) : 0;
+  if (id.pump_id != peer_id_ && id.pump_id != context_.identity.get_id() &&
+      std::ranges::none_of(kRecordKinds, shows_pump)) {
+    queue_introduction(id.pump_id, /*is_request=*/false, record.is_urgent);
+    ++offer.sent_segment_count;
+  }
+  SummaryFragment fragment{id, record.version};
+  for (Reader reader(record.bytes);; ++fragment.index) {
+    fragment.content = reader.read_buffer<decltype(fragment.content)>();
+    fragment.is_last = reader.get_remaining_size() == 0;
+    if (fragment.is_last) break;
+    queue_message(FragmentList{fragment}, record.is_urgent);
+  }
+  fragments.push_back(fragment);
+  if (std::exchange(offer.sent_version, record.version) == record.version)
+    consume_tokens(kRepairSegmentCount);
+  offer.due_at = get_time() + get_offer_timeout(id, offer);
+  ++offer.attempt_count;
+}
+
+void SummaryLink::queue_introduction(NodeId pump_id, bool is_request, bool is_urgent) {
   // Any insider can cause the introductions of this pump.
-  if (pump_id == context_.identity.get_id() && !is_alive()) {
+  if (pump_id == context_.identity.get_id()) {
     if (get_time() < introduce_at_) return;
     introduce_at_ = get_time() + kMinSummaryTimeout / 4;
   }
-  PumpIntroduction introduction = pumps_.at(pump_id).introduction;
+  PumpIntroduction introduction = store_.introductions.at(pump_id);
   introduction.is_request = is_request;
-  queue_segment(encode_introduction(introduction));
+  queue_segment(encode_introduction(introduction), is_urgent);
 }
 
-void SummaryLink::queue_version_lists() {
-  unacknowledged_fragment_count_ = 0;
+void SummaryLink::queue_version_lists(bool is_query) {
+  unacknowledged_segment_count_ = 0;
   do {
-    VersionList list{is_selected_};
+    VersionList list{own_role_, std::exchange(is_query, false)};
     while (!unlisted_entries_.empty() && list.entries.size() < VersionList::kMaxCount) {
       const auto node = unlisted_entries_.extract(unlisted_entries_.begin());
       VersionEntry& entry = list.entries.emplace_back(node.mapped());
-      entry.pump_id = node.key();
-      entry.distance = compute_offered_distance(entry.pump_id);
-      const auto subscription = subscriptions_.find(entry.pump_id);
+      entry.id = node.key();
+      entry.distance = compute_offered_distance(entry.id.pump_id);
+      const auto subscription = store_.subscriptions.find(entry.id.pump_id);
       entry.is_subscribed =
-          subscription != subscriptions_.end() && subscription->second.source_id == peer_id_;
-      const auto pump = pumps_.find(entry.pump_id);
-      if (pump == pumps_.end() || !pump->second.latest) continue;
-      entry.version = pump->second.get_version();
-      entry.is_urgent = pump->second.is_urgent();
-      listed_distances_[entry.pump_id] = entry.distance;
+          subscription != store_.subscriptions.end() && subscription->second.source_id == peer_id_;
+      const auto record = store_.records.find(entry.id);
+      if (record == store_.records.end()) continue;
+      entry.version = record->second.version;
+      entry.is_urgent = record->second.is_urgent;
+      listed_distances_[entry.id.pump_id] = entry.distance;
     }
-    queue_message(std::move(list));
+    // A query must pass the backlog that may have delayed the keepalives.
+    const bool is_urgent = list.is_query && is_alive();
+    queue_message(std::move(list), is_urgent);
   } while (!unlisted_entries_.empty());
-}
-
-void SummaryLink::queue_summary(const KnownPump& pump) {
-  const ByteView bytes = pump.latest->bytes;
-  SummaryFragment fragment{
-      .pump_id = pump.latest->summary.pump_id,
-      .version = pump.get_version(),
-      .count = static_cast<std::uint8_t>(SummaryFragment::count_fragments(bytes.size()))};
-  for (Reader reader(bytes); fragment.index < fragment.count; ++fragment.index) {
-    fragment.content = reader.read_buffer<decltype(fragment.content)>();
-    queue_message(fragment, pump.is_urgent());
-  }
 }
 
 void SummaryLink::queue_message(LinkMessage::Body body, bool is_urgent) {
@@ -401,6 +513,7 @@ void SummaryLink::queue_message(LinkMessage::Body body, bool is_urgent) {
 void SummaryLink::queue_segment(const Segment& segment, bool is_urgent) {
   if (queue_.size() >= kMaxLinkQueueSize) return;
   queue_.push_back({segment, is_urgent});
+  if (is_urgent) urgent_at_ = get_time();
   consume_tokens(1);
 }
 
@@ -418,7 +531,7 @@ void SummaryLink::send_queued_segment() {
                            ? network.send_segment(peer_id_, bytes, SegmentPriority::kExpedited)
                            : network.send_to_pump(peer_id_, bytes);
   if (!is_sent && !is_alive())
-    list_at_ = std::min(list_at_, get_time() + kMinSummaryTimeout);  // Nothing was transmitted.
+    query_at_ = std::min(query_at_, get_time() + kMinSummaryTimeout);  // Nothing was transmitted.
   queue_.pop_front();
 }
 

@@ -1,5 +1,5 @@
-// One link of the overlay. It offers the peer the latest summary of each pump, and sends those that
-// the peer has subscribed to or requested.
+// One link of the overlay. It offers the peer the latest version of each record, and sends those
+// that the peer has subscribed to or requested.
 #pragma once
 
 #include <deque>
@@ -11,41 +11,43 @@
 
 namespace fieldmesh {
 
-/// A pump whose certificate has been verified.
-struct KnownPump {
-  PumpIntroduction introduction;
-  std::optional<SignedSummary> latest;
-  /// Limits the rate at which a stolen pump's summaries are passed on.
+/// A verified summary or statement, as it travels.
+struct OverlayRecord {
+  SummaryVersion version = 0;
+  ByteVector bytes;
+  /// An operator waits for it.
+  bool is_urgent = false;
+  /// Limits the rate at which a stolen pump's records are passed on.
   Instant forward_at{};
-
-  SummaryVersion get_version() const { return latest ? latest->summary.version : 0; }
-  bool is_urgent() const { return latest && latest->summary.is_urgent; }
 };
 
-/// Includes this pump.
-using KnownPumps = std::map<NodeId, KnownPump>;
-
-/// The link from which this pump gets the summaries of one other.
+/// The link from which this pump gets the records of one other.
 struct Subscription {
   NodeId source_id = kNoNode;
   OverlayDistance distance = kMaxOverlayDistance;
-  /// Set from an overdue entry of another link until the next summary.
-  std::optional<Instant> lagging_since;
-  /// The earliest time at which another link is asked.
-  Instant request_at{};
 };
 
-/// Includes pumps that a peer has offered and not yet introduced.
-using Subscriptions = std::map<NodeId, Subscription>;
+/// What this pump passes on. It includes this pump, and no revoked one.
+struct OverlayStore {
+  /// Of the pumps whose certificates have been verified.
+  std::map<NodeId, PumpIntroduction> introductions;
+  std::map<RecordId, OverlayRecord> records;
+  /// Includes pumps that a peer has offered and not yet introduced.
+  std::map<NodeId, Subscription> subscriptions;
+
+  SummaryVersion get_version(RecordId id) const {
+    const auto record = records.find(id);
+    return record != records.end() ? record->second.version : 0;
+  }
+};
 
 class SummaryLink {
  public:
-  SummaryLink(const TransportContext& context, const KnownPumps& pumps,
-              const Subscriptions& subscriptions, NodeId peer_id);
+  SummaryLink(const TransportContext& context, const OverlayStore& store, NodeId peer_id);
 
   NodeId get_peer_id() const { return peer_id_; }
-  void set_selected(bool is_selected);
-  bool is_selected() const { return is_selected_; }
+  void set_own_role(LinkRole role);
+  LinkRole get_own_role() const { return own_role_; }
   /// True if the peer has sent a message within kLinkTimeout.
   bool is_alive() const { return heard_at_ > get_time() - kLinkTimeout; }
   /// True if the peer has had time to answer, and has not.
@@ -55,36 +57,35 @@ class SummaryLink {
   /// Returns true once each time that a selected link times out.
   bool take_loss();
   Duration get_timeout(unsigned attempt_count) const;
-  Duration get_segment_interval() const {
-    return kLinkSegmentFrameTimes * context_.network.get_frame_time();
-  }
   /// The earliest time for a segment that can wait.
   Instant get_send_time() const {
     return bucket_full_at_ - kLinkBurstCount * get_segment_interval();
   }
-
   /// True if a fragment has arrived within a timeout.
   bool is_delivering() const { return fragment_at_ > get_time() - get_timeout(0); }
-  /// Returns the distance from `pump_id` over this link, if the peer offers its summaries.
+  /// Returns the distance from `pump_id` over this link, if the peer offers its records.
   std::optional<OverlayDistance> find_distance(NodeId pump_id) const;
 
   /// Authenticates `segment`, and records what it says about the peer.
   std::optional<LinkMessage> open_message(ByteView segment);
-  /// Returns the bytes of the summary that `fragment` completes.
+  /// Returns the bytes of the record that `fragment` completes.
   std::optional<ByteVector> add_fragment(const SummaryFragment& fragment);
+  /// Returns since when the peer has marked a later version of the record as overdue.
+  std::optional<Instant> find_lag_start(RecordId id) const;
   void handle_introduction(bool is_request);
-  /// This pump has a new summary of `pump_id`.
-  void schedule_summary(NodeId pump_id);
+  /// The store has a new version of the record.
+  void schedule_record(RecordId id);
+  /// Asks the peer once for its version of the record.
+  void request_record(RecordId id);
   /// Tells the peer that the link has become, or is no longer, the source for `pump_id`.
   void schedule_subscription(NodeId pump_id);
-  /// Asks the peer once for its summary of `pump_id`.
-  void request_summary(NodeId pump_id);
   /// Follows the route's cost, and lists the distances that have changed much.
   void refresh_distances();
-  /// Skips the rest of every retransmission timeout.
-  void expedite_retries();
-  /// Keeps the relays to the peer awake for kPathWakeTime, if the urgent summary of one of
-  /// `pump_ids` will pass them.
+  /// Forgets the records that have left the store, and skips the rest of every retransmission
+  /// timeout.
+  void handle_state_change();
+  /// Keeps the relays to the peer awake, if the urgent record of one of `pump_ids` will pass
+  /// them.
   void wake_path(std::span<const NodeId> pump_ids);
 
   /// Queues the segments that are due, and returns when to call again.
@@ -95,86 +96,111 @@ class SummaryLink {
   void send_queued_segment();
 
  private:
-  /// A summary that the peer has not listed.
-  struct Push {
-    Instant due_at{};
+  /// What the peer has last listed about one pump.
+  struct PeerPump {
+    /// Unset if the peer has no record of that pump.
+    std::optional<OverlayDistance> distance;
+    bool is_subscribed = false;
+  };
+  /// What the peer has shown of one record.
+  struct PeerRecord {
+    SummaryVersion version = 0;
+    std::optional<Instant> lag_started_at;
+    /// Of `assembled_version`, by index.
+    std::map<std::uint8_t, SummaryFragment> fragments;
+    SummaryVersion assembled_version = 0;
+  };
+  /// A record that the peer has not listed.
+  struct Offer {
+    /// When it is sent, or else listed as overdue.
+    Instant due_at = kNever;
     unsigned attempt_count = 0;
-    /// What was sent last, which may be an earlier summary of the pump.
+    bool is_requested = false;
+    /// What was sent last, which may be an earlier version.
     SummaryVersion sent_version = 0;
     std::size_t sent_segment_count = 0;
-
-    bool skips_bucket() const { return due_at == Instant{}; }
   };
   struct QueuedSegment {
     Segment bytes;
     bool is_urgent = false;
   };
-  struct Assembly {
-    SummaryVersion version = 0;
-    std::map<std::uint8_t, ByteVector> fragments;
-  };
 
   Instant get_time() const { return context_.clock.get_time(); }
-  bool is_active() const { return is_selected_ || (is_selected_by_peer_ && is_alive()); }
-  Duration estimate_round_trip() const;
-  /// Grows faster than the route's cost, so that summaries prefer several short links to a long
-  /// one.
+  LinkRole get_role() const { return is_alive() ? std::max(own_role_, peer_role_) : own_role_; }
+  bool is_active() const { return get_role() != LinkRole::kNone; }
+  Duration get_segment_interval() const {
+    return kLinkSegmentFrameTimes * context_.network.get_frame_time();
+  }
+  /// Grows faster than the route's cost, so that records prefer several short links to a long one.
   std::uint32_t get_weight() const;
   OverlayDistance compute_offered_distance(NodeId pump_id) const;
-  const VersionEntry& get_peer_entry(NodeId pump_id) const;
-  bool is_flooding() const { return pumps_.size() <= kMaxFloodingPumpCount; }
-  /// True if the peer gets the summary itself, and not only its version.
-  bool is_pushed(NodeId pump_id) const;
-  Duration get_list_delay(bool is_urgent) const;
-  /// The wait for the peer to list a summary.
-  Duration get_push_timeout(const KnownPump& pump, unsigned attempt_count) const;
+  Duration estimate_round_trip() const;
+  SummaryVersion get_peer_version(RecordId id) const;
+  /// Returns null if the peer has named too many unknown pumps.
+  PeerRecord* record_peer_version(RecordId id, SummaryVersion version);
+  bool is_subscribed(NodeId pump_id) const;
+  bool is_flooding() const;
+  /// True if the peer gets the record itself, and not only its version.
+  bool is_pushed(RecordId id, const Offer& offer) const;
+  /// How long the entry of such a record waits for others.
+  Duration get_list_delay(bool is_urgent, bool is_acknowledgement) const;
+  /// The wait for the peer to list a record.
+  Duration get_offer_timeout(RecordId id, const Offer& offer) const;
   void handle_entry(const VersionEntry& entry);
-  /// Sets the time of the first attempt, for a new summary or after a change of is_pushed().
-  void start_push(NodeId pump_id);
+  /// Sets the time of the first attempt, for a new version or after a change of is_pushed().
+  void start_offer(RecordId id);
+  void restart_link();
   void queue_segment(const Segment& segment, bool is_urgent = false);
   void consume_tokens(int count);
   bool prepare_codec();
-  void restart_link();
-  VersionEntry& schedule_entry(NodeId pump_id, Duration delay);
-  void queue_introduction(NodeId pump_id, bool is_request);
-  void queue_version_lists();
-  void queue_summary(const KnownPump& pump);
+  VersionEntry& schedule_entry(RecordId id, Duration delay);
+  void queue_introduction(NodeId pump_id, bool is_request, bool is_urgent = false);
+  void queue_version_lists(bool is_query);
+  Instant run_list_timers();
   Instant schedule_overdue_entries();
-  bool is_in_flight(NodeId pump_id, const Push& push) const;
-  Instant queue_next_push();
+  /// Returns the pushed records of one class that the window admits, by their due times.
+  std::vector<std::pair<Instant, RecordId>> list_pushes(bool is_urgent) const;
+  /// Queues one segment of such records, or all segments of a long one.
+  Instant queue_pushes(bool is_urgent);
+  void add_record(RecordId id, FragmentList& fragments);
 
   const TransportContext& context_;
-  const KnownPumps& pumps_;
-  const Subscriptions& subscriptions_;
+  const OverlayStore& store_;
   NodeId peer_id_;
   std::uint32_t link_id_;
   std::optional<SummaryCodec> codec_;
-  bool is_selected_ = false;
-  bool is_selected_by_peer_ = false;
+  LinkRole own_role_ = LinkRole::kNone;
+  LinkRole peer_role_ = LinkRole::kNone;
   /// Of the last route to the peer, or 0.
-  std::uint32_t route_cost_ = 0;
+  std::uint32_t route_cost_;
   std::optional<std::uint32_t> peer_link_id_;
-  Instant created_at_;
+  Instant selected_at_;
   std::optional<Instant> heard_at_;
   bool is_loss_reported_ = false;
   Instant introduce_at_{};
-  unsigned contact_attempt_count_ = 0;
+  /// When the peer is queried, unless it is heard first.
+  Instant query_at_{};
+  unsigned query_count_ = 0;
 
-  std::map<NodeId, VersionEntry> peer_entries_;
+  std::map<NodeId, PeerPump> peer_pumps_;
+  std::map<RecordId, PeerRecord> peer_records_;
   std::map<NodeId, OverlayDistance> listed_distances_;
-  std::map<NodeId, Push> pushes_;
-  std::map<NodeId, Assembly> assemblies_;
+  std::map<RecordId, Offer> offers_;
   std::optional<Instant> fragment_at_;
-  std::size_t unacknowledged_fragment_count_ = 0;
+  std::size_t unacknowledged_segment_count_ = 0;
+  /// When the peer last listed a version that was in flight.
+  Instant acknowledged_at_{};
   /// Only `is_requested` and `is_overdue` are set.
-  std::map<NodeId, VersionEntry> unlisted_entries_;
+  std::map<RecordId, VersionEntry> unlisted_entries_;
   /// When the next VersionList is due.
   Instant list_at_ = kNever;
   std::deque<QueuedSegment> queue_;
   /// When the token bucket of segments is full again.
   Instant bucket_full_at_{};
-  /// The earliest time for the next urgent summary.
-  Instant urgent_at_{};
+  /// When an urgent segment was last queued.
+  std::optional<Instant> urgent_at_;
 };
+
+using SummaryLinks = std::map<NodeId, SummaryLink>;
 
 }  // namespace fieldmesh

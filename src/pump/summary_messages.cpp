@@ -1,5 +1,7 @@
 #include "pump/summary_messages.h"
 
+#include <utility>
+
 #include "pump/flag_byte.h"
 
 namespace fieldmesh {
@@ -15,27 +17,99 @@ constexpr std::array kLinkMessageTypes{SegmentType::kSummaryFragment, SegmentTyp
 /// From the lowest bit of the flags byte.
 constexpr std::array kVersionEntryFlags{&VersionEntry::is_subscribed, &VersionEntry::is_requested,
                                         &VersionEntry::is_overdue, &VersionEntry::is_urgent};
+/// The top bit of the flags of a fragment or an entry is its RecordKind.
+constexpr unsigned kKindShift = 7;
+constexpr unsigned kSharedPrefixFlag = 0x20;
+constexpr unsigned kLastFragmentFlag = 0x10;
+constexpr unsigned kFragmentIndexMask = 0x0F;
+constexpr std::size_t kSharedPrefixBytes = sizeof(StateDigest);
+constexpr unsigned kQueryFlag = 4;
+static_assert(kMaxSummaryBytes <= (kFragmentIndexMask + 1) * SummaryFragment::kMaxContentBytes);
 
-SummaryVersion read_summary_version(Reader& reader) {
-  const std::uint64_t high_bits = reader.read_u16();
-  return high_bits << 32U | reader.read_u32();
+/// The common start of a fragment and an entry.
+struct RecordHeader {
+  RecordId id;
+  SummaryVersion version = 0;
+  unsigned flags = 0;
+};
+
+void write_record_header(SegmentWriter& writer, const RecordHeader& header) {
+  writer.write_node_id(header.id.pump_id)
+      .write_bytes(encode_integer<6>(header.version))
+      .write_u8(
+          static_cast<std::uint8_t>(to_underlying(header.id.kind) << kKindShift | header.flags));
 }
 
-void write_link_body(SegmentWriter& writer, const SummaryFragment& fragment) {
-  writer.write_node_id(fragment.pump_id)
-      .write_bytes(encode_integer<6>(fragment.version))
-      .write_u8(static_cast<std::uint8_t>(fragment.index << 4U | fragment.count))
-      .write_bytes(fragment.content);
+RecordHeader read_record_header(Reader& reader) {
+  const NodeId pump_id = reader.read_node_id();
+  const std::uint64_t high_bits = reader.read_u16();
+  const SummaryVersion version = high_bits << 32U | reader.read_u32();
+  const unsigned flags = reader.read_u8();
+  return {{pump_id, static_cast<RecordKind>(flags >> kKindShift)},
+          version,
+          flags & ~(1U << kKindShift)};
+}
+
+/// Returns the number of leading bytes that the fragment at `index` omits.
+std::size_t get_shared_size(const FragmentList& fragments, std::size_t index) {
+  if (index == 0) return 0;
+  const auto& content = fragments[index].content;
+  const auto common_size =
+      std::ranges::mismatch(content, fragments[index - 1].content).in1 - content.begin();
+  return std::cmp_less(common_size, kSharedPrefixBytes) ? 0 : kSharedPrefixBytes;
+}
+
+void write_link_body(SegmentWriter& writer, const FragmentList& fragments) {
+  for (std::size_t index = 0; index < fragments.size(); ++index) {
+    const SummaryFragment& fragment = fragments[index];
+    const std::size_t shared_size = get_shared_size(fragments, index);
+    write_record_header(writer, {fragment.id, fragment.version,
+                                 fragment.index | (fragment.is_last ? kLastFragmentFlag : 0) |
+                                     (shared_size > 0 ? kSharedPrefixFlag : 0)});
+    const ByteView content = ByteView(fragment.content).subspan(shared_size);
+    writer.write_u8(static_cast<std::uint8_t>(content.size())).write_bytes(content);
+  }
+}
+
+std::optional<FragmentList> read_fragments(Reader& reader) {
+  FragmentList fragments;
+  while (reader.get_remaining_size() > 0 && reader.is_valid()) {
+    const auto [id, version, flags] = read_record_header(reader);
+    const ByteView content = reader.read_view(reader.read_u8());
+    const std::size_t shared_size = (flags & kSharedPrefixFlag) != 0 ? kSharedPrefixBytes : 0;
+    const ByteView previous = fragments.empty() ? ByteView{} : fragments.back().content;
+    if (flags >= 2 * kSharedPrefixFlag || previous.size() < shared_size ||
+        shared_size + content.size() > SummaryFragment::kMaxContentBytes)
+      return std::nullopt;
+    SummaryFragment fragment{id, version, static_cast<std::uint8_t>(flags & kFragmentIndexMask),
+                             (flags & kLastFragmentFlag) != 0};
+    Writer(fragment.content).write_bytes(previous.first(shared_size)).write_bytes(content);
+    fragments.push_back(fragment);
+    if (get_shared_size(fragments, fragments.size() - 1) != shared_size) return std::nullopt;
+  }
+  return fragments;
 }
 
 void write_link_body(SegmentWriter& writer, const VersionList& list) {
-  writer.write_u8(list.is_selected ? 1 : 0);
+  writer.write_u8(
+      static_cast<std::uint8_t>(to_underlying(list.role) | (list.is_query ? kQueryFlag : 0)));
   for (const VersionEntry& entry : list.entries) {
-    writer.write_node_id(entry.pump_id)
-        .write_bytes(encode_integer<6>(entry.version))
-        .write_u16(entry.distance)
-        .write_u8(encode_flags(entry, kVersionEntryFlags));
+    write_record_header(writer, {entry.id, entry.version, encode_flags(entry, kVersionEntryFlags)});
+    writer.write_u16(entry.distance);
   }
+}
+
+std::optional<VersionList> read_version_list(Reader& reader) {
+  const unsigned list_flags = reader.read_u8();
+  VersionList list{static_cast<LinkRole>(list_flags & ~kQueryFlag), (list_flags & kQueryFlag) != 0};
+  if (list.role > LinkRole::kRegular) return std::nullopt;
+  while (reader.get_remaining_size() > 0 && list.entries.size() < VersionList::kMaxCount) {
+    const auto [id, version, flags] = read_record_header(reader);
+    if (flags >> kVersionEntryFlags.size() != 0) return std::nullopt;
+    list.entries.push_back({id, version, reader.read_u16()});
+    decode_flags(flags, kVersionEntryFlags, list.entries.back());
+  }
+  return list;
 }
 
 void write_link_body(SegmentWriter& writer, const AttachmentRequest& request) {
@@ -48,28 +122,10 @@ void write_link_body(SegmentWriter& writer, const AttachmentChunk& chunk) {
 
 std::optional<LinkMessage::Body> read_link_body(SegmentType type, Reader& reader) {
   switch (type) {
-    case SegmentType::kSummaryFragment: {
-      SummaryFragment fragment{reader.read_node_id(), read_summary_version(reader)};
-      const std::uint8_t position = reader.read_u8();
-      fragment.index = position >> 4U;
-      fragment.count = position & 0x0FU;
-      fragment.content = reader.read_buffer<decltype(fragment.content)>();
-      if (fragment.index >= fragment.count) return std::nullopt;
-      return fragment;
-    }
-    case SegmentType::kSummaryVersions: {
-      const std::uint8_t selection = reader.read_u8();
-      if (selection > 1) return std::nullopt;
-      VersionList list{selection == 1};
-      while (reader.get_remaining_size() > 0 && list.entries.size() < VersionList::kMaxCount) {
-        VersionEntry entry{reader.read_node_id(), read_summary_version(reader), reader.read_u16()};
-        const std::uint8_t flags = reader.read_u8();
-        if (flags >> kVersionEntryFlags.size() != 0) return std::nullopt;
-        decode_flags(flags, kVersionEntryFlags, entry);
-        list.entries.push_back(entry);
-      }
-      return list;
-    }
+    case SegmentType::kSummaryFragment:
+      return read_fragments(reader);
+    case SegmentType::kSummaryVersions:
+      return read_version_list(reader);
     case SegmentType::kAttachmentRequest:
       return AttachmentRequest{reader.read_array<AttachmentKey>(), reader.read_u16()};
     case SegmentType::kAttachmentChunk:
@@ -81,6 +137,15 @@ std::optional<LinkMessage::Body> read_link_body(SegmentType type, Reader& reader
 }
 
 }  // namespace
+
+std::size_t count_encoded_bytes(const FragmentList& fragments) {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < fragments.size(); ++index) {
+    count += SummaryFragment::kHeaderBytes + fragments[index].content.size() -
+             get_shared_size(fragments, index);
+  }
+  return count;
+}
 
 Segment encode_introduction(const PumpIntroduction& introduction) {
   Segment segment;

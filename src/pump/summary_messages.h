@@ -22,45 +22,73 @@ Segment encode_introduction(const PumpIntroduction& introduction);
 /// Less the type, the link id and the tag.
 inline constexpr std::size_t kMaxLinkBodyBytes = kMaxSegmentBytes - 1 - 4 - kTagBytes;
 
-struct SummaryFragment {
-  static constexpr std::size_t kMaxContentBytes = kMaxLinkBodyBytes - 10;
+enum class RecordKind : std::uint8_t { kSummary, kStatement };
+inline constexpr std::array kRecordKinds{RecordKind::kSummary, RecordKind::kStatement};
 
+/// The overlay carries the latest record of each id.
+struct RecordId {
   NodeId pump_id{};
+  RecordKind kind{};
+
+  auto operator<=>(const RecordId&) const = default;
+};
+
+struct SummaryFragment {
+  static constexpr std::size_t kHeaderBytes = 11;
+  static constexpr std::size_t kMaxContentBytes = kMaxLinkBodyBytes - kHeaderBytes;
+
+  RecordId id;
   SummaryVersion version = 0;
   std::uint8_t index = 0;
-  std::uint8_t count = 0;
+  bool is_last = true;
   ByteBuffer<kMaxContentBytes> content;
 
-  static std::size_t count_fragments(std::size_t summary_size) {
-    return (summary_size + kMaxContentBytes - 1) / kMaxContentBytes;
+  static std::size_t count_fragments(std::size_t record_size) {
+    return (record_size + kMaxContentBytes - 1) / kMaxContentBytes;
   }
 };
 
-/// The sum of SummaryLink::get_weight() along a path from a summary's pump.
+/// Short records share a segment. A fragment omits a leading StateDigest if the previous one has
+/// the same, as the statements of one state do.
+using FragmentList = std::vector<SummaryFragment>;
+
+/// The size of `fragments` in a segment.
+std::size_t count_encoded_bytes(const FragmentList& fragments);
+
+/// The sum of SummaryLink::get_weight() along a path from a record's pump.
 using OverlayDistance = std::uint16_t;
 inline constexpr OverlayDistance kMaxOverlayDistance = UINT16_MAX;
 
-/// The sender's latest summary of one pump, and how it gets the next.
+/// The sender's latest version of one record, and how it gets the next ones of that pump.
 struct VersionEntry {
-  NodeId pump_id{};
+  RecordId id;
   SummaryVersion version = 0;
   /// From that pump to the receiver, through the sender.
   OverlayDistance distance = kMaxOverlayDistance;
-  /// The receiver is to send each later summary.
+  /// The receiver is to send each later record of that pump.
   bool is_subscribed = false;
-  /// The receiver is to send one later summary.
+  /// The receiver is to send one later version.
   bool is_requested = false;
   /// The receiver has not listed `version` in time, and is to answer with its own entry.
   bool is_overdue = false;
   bool is_urgent = false;
 };
 
+/// What one end needs a link for. The link has the higher role of its two ends.
+enum class LinkRole : std::uint8_t {
+  kNone,
+  /// A direct link. It carries only what the others do not deliver.
+  kRepair,
+  kRegular,
+};
+
 /// It is the offer, the subscription, the acknowledgement and the keepalive.
 struct VersionList {
   static constexpr std::size_t kMaxCount = (kMaxLinkBodyBytes - 1) / 12;
 
-  /// The sender has selected the link, which lasts while either end does.
-  bool is_selected = false;
+  LinkRole role = LinkRole::kNone;
+  /// The receiver is to answer at once.
+  bool is_query = false;
   std::vector<VersionEntry> entries;
 };
 
@@ -82,7 +110,7 @@ struct AttachmentChunk {
 };
 
 struct LinkMessage {
-  using Body = std::variant<SummaryFragment, VersionList, AttachmentRequest, AttachmentChunk>;
+  using Body = std::variant<FragmentList, VersionList, AttachmentRequest, AttachmentChunk>;
 
   /// Random for each link that the sender creates, so a change means that it has lost its state.
   std::uint32_t link_id = 0;

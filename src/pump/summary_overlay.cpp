@@ -9,7 +9,6 @@ namespace {
 constexpr std::size_t kParentCount = 2;
 /// Shortcuts to the nearest pumps of any id.
 constexpr std::size_t kNearestLinkCount = 2;
-constexpr std::size_t kMaxDirectLinkCount = 4;
 constexpr int kSourceHysteresis = 2;
 /// An honest pump stays below half of the rate that this allows.
 constexpr int kForwardBurstCount = 16;
@@ -19,16 +18,16 @@ constexpr int kForwardBurstCount = 16;
 SummaryOverlay::SummaryOverlay(const TransportContext& context, const VerificationKey& own_key,
                                OverlayListener& listener)
     : context_(context), listener_(listener) {
-  pumps_[context.identity.get_id()].introduction = {false, context.identity.certificate, own_key};
+  store_.introductions[context.identity.get_id()] = {false, context.identity.certificate, own_key};
 }
 
 SummaryLink& SummaryOverlay::get_or_create_link(NodeId pump_id) {
-  return links_.try_emplace(pump_id, context_, pumps_, subscriptions_, pump_id).first->second;
+  return links_.try_emplace(pump_id, context_, store_, pump_id).first->second;
 }
 
 const SignedSummary* SummaryOverlay::find_summary(NodeId pump_id) const {
   const auto pump = pumps_.find(pump_id);
-  return pump != pumps_.end() && pump->second.latest ? &*pump->second.latest : nullptr;
+  return pump != pumps_.end() && pump->second.summary ? &*pump->second.summary : nullptr;
 }
 
 bool SummaryOverlay::has_live_link() const {
@@ -44,13 +43,14 @@ void SummaryOverlay::handle_segment(NodeId origin, ByteView segment) {
     return;
   }
   // Any insider can forge `origin`.
-  if (!pumps_.contains(origin) && !links_.contains(origin) && links_.size() >= 2 * kMaxPumpCount)
+  if (!store_.introductions.contains(origin) && !links_.contains(origin) &&
+      links_.size() >= 2 * kMaxPumpCount)
     return;
   SummaryLink& link = get_or_create_link(origin);
   const auto message = link.open_message(segment);
   if (!message) return;
-  if (const auto* fragment = std::get_if<SummaryFragment>(&message->body)) {
-    handle_fragment(link, *fragment);
+  if (const auto* fragments = std::get_if<FragmentList>(&message->body)) {
+    for (const SummaryFragment& fragment : *fragments) handle_fragment(link, fragment);
   } else if (const auto* list = std::get_if<VersionList>(&message->body)) {
     for (const VersionEntry& entry : list->entries) handle_entry(link, entry);
   } else if (const auto* request = std::get_if<AttachmentRequest>(&message->body)) {
@@ -62,12 +62,12 @@ void SummaryOverlay::handle_segment(NodeId origin, ByteView segment) {
 
 void SummaryOverlay::handle_introduction(NodeId origin, const PumpIntroduction& introduction) {
   const Certificate& certificate = introduction.certificate;
-  if (!pumps_.contains(certificate.id)) {
+  if (!store_.introductions.contains(certificate.id)) {
     if (certificate.role != Role::kPump || context_.is_either_revoked(certificate.id) ||
         !verify_certificate(context_.crypto, context_.identity.root_key, certificate) ||
         !is_verification_key_of(introduction.verification_key, certificate.public_key))
       return;
-    pumps_[certificate.id].introduction = introduction;
+    store_.introductions[certificate.id] = introduction;
     listener_.handle_pump(certificate.id);
   }
   if (certificate.id == origin)
@@ -75,33 +75,32 @@ void SummaryOverlay::handle_introduction(NodeId origin, const PumpIntroduction& 
 }
 
 void SummaryOverlay::handle_entry(SummaryLink& link, const VersionEntry& entry) {
-  if (context_.is_either_revoked(entry.pump_id)) return;
-  const auto pump = pumps_.find(entry.pump_id);
-  const bool is_later = entry.version > (pump != pumps_.end() ? pump->second.get_version() : 0);
-  if (entry.pump_id == context_.identity.get_id()) {
+  const NodeId pump_id = entry.id.pump_id;
+  if (context_.is_either_revoked(pump_id)) return;
+  const bool is_later = entry.version > store_.get_version(entry.id);
+  if (pump_id == context_.identity.get_id()) {
     // It is of an earlier boot, whose versions this one must pass.
-    if (is_later) link.request_summary(entry.pump_id);
+    if (is_later) link.request_record(entry.id);
     return;
   }
-  choose_source(entry.pump_id);
-  if (!subscriptions_.contains(entry.pump_id)) {
-    if (is_later && entry.is_overdue) link.request_summary(entry.pump_id);
-    return;
-  }
-  Subscription& subscription = subscriptions_.at(entry.pump_id);
-  if (!is_later || !entry.is_overdue || subscription.source_id == link.get_peer_id()) return;
+  choose_source(pump_id);
+  const std::optional<Instant> lag_start = link.find_lag_start(entry.id);
+  if (!is_later || !entry.is_overdue || !lag_start) return;
   const Instant now = context_.clock.get_time();
-  if (!subscription.lagging_since) subscription.lagging_since = now;
-  const bool is_probably_queued = !entry.is_urgent &&
-                                  links_.at(subscription.source_id).is_delivering() &&
-                                  now < *subscription.lagging_since + kMaxSubscriptionLag;
-  if (is_probably_queued || now < subscription.request_at) return;
-  subscription.request_at = now + link.get_timeout(0) / 2;
-  link.request_summary(entry.pump_id);
+  const auto subscription = store_.subscriptions.find(pump_id);
+  if (subscription != store_.subscriptions.end()) {
+    const NodeId source_id = subscription->second.source_id;
+    const bool is_probably_queued = !entry.is_urgent && links_.at(source_id).is_delivering() &&
+                                    now < *lag_start + kMaxRecordLag;
+    if (source_id == link.get_peer_id() || is_probably_queued) return;
+  }
+  if (now < request_times_[entry.id]) return;
+  request_times_[entry.id] = now + link.get_timeout(0) / 2;
+  link.request_record(entry.id);
 }
 
 void SummaryOverlay::choose_source(NodeId pump_id) {
-  Subscription& subscription = subscriptions_[pump_id];
+  Subscription& subscription = store_.subscriptions[pump_id];
   const NodeId previous_id = std::exchange(subscription.source_id, kNoNode);
   int best_score = INT_MAX;
   for (const auto& [peer_id, link] : links_) {
@@ -117,74 +116,81 @@ void SummaryOverlay::choose_source(NodeId pump_id) {
     if (previous_id != subscription.source_id && links_.contains(id))
       links_.at(id).schedule_subscription(pump_id);
   }
-  if (subscription.source_id == kNoNode) subscriptions_.erase(pump_id);
+  if (subscription.source_id == kNoNode) store_.subscriptions.erase(pump_id);
 }
 
 void SummaryOverlay::choose_sources() {
-  for (const auto& [id, pump] : pumps_) {
-    if (id != context_.identity.get_id()) subscriptions_.try_emplace(id);
+  for (const auto& [id, introduction] : store_.introductions) {
+    if (id != context_.identity.get_id()) store_.subscriptions.try_emplace(id);
   }
-  std::erase_if(subscriptions_,
+  std::erase_if(store_.subscriptions,
                 [this](const auto& entry) { return context_.is_either_revoked(entry.first); });
-  for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();)
+  for (auto entry = store_.subscriptions.begin(); entry != store_.subscriptions.end();)
     choose_source((entry++)->first);
   for (auto& [peer_id, link] : links_) link.refresh_distances();
 }
 
 void SummaryOverlay::handle_fragment(SummaryLink& link, const SummaryFragment& fragment) {
   const auto bytes = link.add_fragment(fragment);
-  auto summary = bytes ? parse_summary(fragment.pump_id, fragment.version, *bytes) : std::nullopt;
-  if (!summary ||
-      !verify_summary(context_.crypto, pumps_.at(fragment.pump_id).introduction.verification_key,
-                      *summary))
-    return;
-  if (fragment.pump_id != context_.identity.get_id()) {
-    // A first summary may come before its offer.
-    if (!subscriptions_.contains(fragment.pump_id)) choose_source(fragment.pump_id);
-    store_summary(*summary, link.get_peer_id());
+  if (!bytes) return;
+  const NodeId pump_id = fragment.id.pump_id;
+  const VerificationKey& key = store_.introductions.at(pump_id).verification_key;
+  // One of this pump is of an earlier boot, whose versions this one must pass.
+  const bool is_own = pump_id == context_.identity.get_id();
+  if (fragment.id.kind == RecordKind::kStatement) {
+    Reader reader(*bytes);
+    SignedStatement statement{.pump_id = pump_id,
+                              .version = fragment.version,
+                              .digest = reader.read_array<StateDigest>()};
+    const ByteView rest = reader.read_remaining();
+    statement.bytes.assign(rest.begin(), rest.end());
+    if (!verify_statement(context_.crypto, key, statement)) return;
+    if (!is_own) store_statement(statement, link.get_peer_id());
+    return listener_.handle_statement(statement);
   }
+  const auto summary = parse_summary(pump_id, fragment.version, *bytes);
+  if (!summary || !verify_summary(context_.crypto, key, *summary)) return;
+  if (!is_own) store_summary(*summary, link.get_peer_id());
   listener_.handle_summary(*summary);
 }
 
 void SummaryOverlay::store_summary(SignedSummary summary, NodeId source) {
   const NodeId pump_id = summary.summary.pump_id;
-  KnownPump& pump = pumps_.at(pump_id);
-  const Duration interval = static_cast<int>(pumps_.size()) * kPublishIntervalPerPump / 2;
+  store_record({pump_id, RecordKind::kSummary},
+               {summary.summary.version, summary.bytes, summary.summary.is_urgent}, source);
+  require_attachments(pump_id, summary.summary.list_attachments());
+  pumps_[pump_id].summary = std::move(summary);
+}
+
+void SummaryOverlay::store_statement(const SignedStatement& statement, NodeId source) {
+  ByteVector bytes(statement.digest.begin(), statement.digest.end());
+  bytes.insert(bytes.end(), statement.bytes.begin(), statement.bytes.end());
+  store_record({statement.pump_id, RecordKind::kStatement},
+               {statement.version, std::move(bytes), /*is_urgent=*/true}, source);
+}
+
+void SummaryOverlay::store_record(RecordId id, OverlayRecord record, NodeId source) {
+  Pump& pump = pumps_[id.pump_id];
+  pump.source_id = source;
+  direct_links_.handle_record(id.pump_id, source);
+  if (source != kNoNode && !store_.subscriptions.contains(id.pump_id)) choose_source(id.pump_id);
+  const Duration interval =
+      static_cast<int>(store_.introductions.size()) * kPublishIntervalPerPump / 2;
   const Instant now = context_.clock.get_time();
-  Instant& full_at = buckets_[pump_id];
-  // A summary that replaces a waiting one takes its token.
-  if (pump.forward_at <= now) full_at = std::max(full_at, now) + interval;
-  pump.forward_at = full_at - kForwardBurstCount * interval;
-  for (const AttachmentId& id : summary.summary.list_attachments())
-    attachments_.require_content(id, source);
-  pump.latest = std::move(summary);
-  if (subscriptions_.contains(pump_id)) subscriptions_.at(pump_id).lagging_since.reset();
-  for (auto& [peer_id, link] : links_) link.schedule_summary(pump_id);
+  Instant& full_at = pump.bucket_full_at.at(to_underlying(id.kind));
+  // A record that replaces a waiting one takes its token.
+  if (store_.records[id].forward_at <= now) full_at = std::max(full_at, now) + interval;
+  record.forward_at = full_at - kForwardBurstCount * interval;
+  store_.records[id] = std::move(record);
+  for (auto& [peer_id, link] : links_) link.schedule_record(id);
   run_at_ = {};
 }
 
-void SummaryOverlay::open_direct_link(NodeId pump_id) {
-  const Instant now = context_.clock.get_time();
-  if (direct_links_.contains(pump_id)) return;
-  const std::vector<NodeId> ids = list_direct_links();
-  if (ids.size() >= kMaxDirectLinkCount) {
-    const NodeId oldest_id =
-        std::ranges::min(ids, {}, [this](NodeId id) { return direct_links_.at(id); });
-    if (now < direct_links_.at(oldest_id) + kDirectLinkTime) return;
-    direct_links_.erase(oldest_id);
-  }
-  direct_links_[pump_id] = now;
-}
-
-std::vector<NodeId> SummaryOverlay::list_direct_links() const {
-  std::vector<NodeId> ids;
-  for (const auto& [id, opened_at] : direct_links_) {
-    // A link that works has made up for something, so it stays.
-    if (context_.clock.get_time() < opened_at + kDirectLinkTime ||
-        (links_.contains(id) && links_.at(id).is_alive()))
-      ids.push_back(id);
-  }
-  return ids;
+void SummaryOverlay::require_attachments(NodeId pump_id, std::span<const AttachmentId> ids) {
+  Pump& pump = pumps_[pump_id];
+  pump.attachment_ids.assign(ids.begin(), ids.end());
+  for (const AttachmentId& id : ids) attachments_.require_content(id, pump.source_id);
+  run_at_ = {};
 }
 
 void SummaryOverlay::handle_state_change() {
@@ -193,9 +199,12 @@ void SummaryOverlay::handle_state_change() {
   };
   std::erase_if(links_, is_revoked);
   std::erase_if(pumps_, is_revoked);
-  std::erase_if(direct_links_, is_revoked);
+  std::erase_if(store_.introductions, is_revoked);
+  std::erase_if(store_.records, [this](const auto& entry) {
+    return !store_.introductions.contains(entry.first.pump_id);
+  });
+  for (auto& [peer_id, link] : links_) link.handle_state_change();
   choose_sources();
-  for (auto& [peer_id, link] : links_) link.expedite_retries();
   run_at_ = {};
 }
 
@@ -204,19 +213,18 @@ void SummaryOverlay::wake_paths(std::span<const NodeId> pump_ids) {
   run_at_ = {};
 }
 
-std::set<NodeId> SummaryOverlay::choose_links() {
-  const Instant now = context_.clock.get_time();
+std::map<NodeId, LinkRole> SummaryOverlay::choose_links() {
   std::map<NodeId, std::uint32_t> costs;
   for (const NodeId id : context_.network.list_reachable_pumps()) {
     if (!context_.is_either_revoked(id)) costs[id] = 4 * context_.network.get_route_cost(id);
   }
-  std::set<NodeId> ids;
+  std::map<NodeId, LinkRole> roles;
   for (const auto& [id, link] : links_) {
-    if (!link.is_selected() || !link.is_alive()) continue;
+    if (link.get_own_role() != LinkRole::kRegular || !link.is_alive()) continue;
     if (const auto cost = costs.find(id); cost != costs.end()) {
       cost->second -= cost->second / 4;  // A new link starts with a list of all versions.
     } else {
-      ids.insert(id);  // Its timeout shows whether the pump has failed.
+      roles[id] = LinkRole::kRegular;  // Its timeout shows whether the pump has failed.
     }
   }
   std::vector<NodeId> candidates;
@@ -229,38 +237,35 @@ std::set<NodeId> SummaryOverlay::choose_links() {
   for (const NodeId id : candidates) {
     const bool is_parent = id < context_.identity.get_id() && parent_count < kParentCount;
     if (!is_parent && nearest_count >= kNearestLinkCount) continue;
-    ids.insert(id);
+    roles[id] = LinkRole::kRegular;
     // The route to a dead pump can linger, and an insider can invent one.
     if (get_or_create_link(id).has_failed()) continue;
     parent_count += is_parent ? 1 : 0;
     ++nearest_count;
   }
 
-  std::erase_if(direct_links_,
-                [now](const auto& entry) { return now >= entry.second + kDirectLinkInterval; });
-  for (const NodeId id : list_direct_links()) {
+  for (const NodeId id : direct_links_.update_links(store_.records.size())) {
     context_.network.require_route(id);
-    ids.insert(id);
+    roles.try_emplace(id, LinkRole::kRepair);
   }
-  return ids;
+  return roles;
 }
 
 void SummaryOverlay::maintain_links() {
+  const Instant now = context_.clock.get_time();
   for (auto& [id, link] : links_) {
     if (link.take_loss()) listener_.handle_link_loss(id);
   }
-  const std::set<NodeId> selected_ids = choose_links();
-  for (const NodeId id : selected_ids) get_or_create_link(id);
-  for (auto& [id, link] : links_) link.set_selected(selected_ids.contains(id));
+  std::map<NodeId, LinkRole> roles = choose_links();
+  for (const auto& [id, role] : roles) get_or_create_link(id);
+  for (auto& [id, link] : links_) link.set_own_role(roles[id]);
   std::erase_if(links_, [](const auto& entry) { return entry.second.is_unused(); });
   choose_sources();
+  std::erase_if(request_times_, [now](const auto& entry) { return entry.second <= now; });
 
   std::set<AttachmentId> attachment_ids;
-  for (const auto& [id, pump] : pumps_) {
-    if (!pump.latest) continue;
-    for (const AttachmentId& attachment : pump.latest->summary.list_attachments())
-      attachment_ids.insert(attachment);
-  }
+  for (const auto& [id, pump] : pumps_)
+    attachment_ids.insert(pump.attachment_ids.begin(), pump.attachment_ids.end());
   attachments_.retain_only(attachment_ids);
 }
 

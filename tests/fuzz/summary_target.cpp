@@ -60,8 +60,8 @@ Seeds generate_summary_seeds() {
   seeds.add_bytes(encode_introduction({.certificate = {.id = NodeId{1}, .role = Role::kPump}}));
   seeds.add_bytes(start_confirmation_batch({}));
   for (const LinkMessage::Body& body : std::vector<LinkMessage::Body>{
-           SummaryFragment{.count = 1}, VersionList{.entries = {{NodeId{1}, 2}}},
-           AttachmentRequest{}, AttachmentChunk{}}) {
+           FragmentList{{}, {{NodeId{1}, RecordKind::kStatement}}},
+           VersionList{.entries = {{{NodeId{1}}, 2}}}, AttachmentRequest{}, AttachmentChunk{}}) {
     seeds.add_bytes(encode_link_message({1, body}));
   }
   return seeds;

@@ -120,8 +120,8 @@ TEST_P(LargeOverlayTest, OneShortEchoAnswersTheRollCallsOfAColdStart) {
     if (!datagram.has_type(SegmentType::kSummaryFragment)) return false;
     const ByteView bytes = datagram.bytes;
     const auto message = parse_link_message(bytes.first(bytes.size() - kTagBytes));
-    max_fragment_count = std::max<std::size_t>(
-        max_fragment_count, std::get<SummaryFragment>(message.value().body).count);
+    for (const SummaryFragment& fragment : std::get<FragmentList>(message.value().body))
+      max_fragment_count = std::max<std::size_t>(max_fragment_count, fragment.index + 1);
     return false;
   };
   run_for(60s);
@@ -156,8 +156,8 @@ TEST_P(LargeOverlayTest, UnacknowledgedSummariesStopAtTheWindow) {
     if (datagram.destination != NodeId{kPumpCount}) continue;
     const ByteView bytes = datagram.bytes;
     const auto message = parse_link_message(bytes.first(bytes.size() - kTagBytes));
-    if (const auto* fragment = std::get_if<SummaryFragment>(&message.value().body))
-      sent_ids[datagram.origin].insert(fragment->pump_id);
+    if (const auto* fragments = std::get_if<FragmentList>(&message.value().body))
+      sent_ids[datagram.origin].insert(fragments->front().id.pump_id);
   }
   ASSERT_FALSE(sent_ids.empty());
   for (const auto& [sender, ids] : sent_ids) EXPECT_LE(ids.size(), kLinkWindowSize);

@@ -157,9 +157,10 @@ class SummaryExchangeTest : public testing::TestWithParam<std::uint64_t> {
   void send_summary(SummaryPump& sender, SummaryPump& receiver, const SignedSummary& summary) {
     const auto codec = SummaryCodec::create_codec(environment.crypto, sender.identity,
                                                   receiver.identity.certificate);
-    SummaryFragment fragment{summary.summary.pump_id, summary.summary.version, 0, 1};
+    SummaryFragment fragment{{summary.summary.pump_id}, summary.summary.version};
     fragment.content.assign(summary.bytes);
-    receiver.exchange->handle_segment(sender.identity.get_id(), codec->seal_message({1, fragment}));
+    receiver.exchange->handle_segment(sender.identity.get_id(),
+                                      codec->seal_message({1, FragmentList{fragment}}));
   }
   std::size_t count_segments(SegmentType type) const {
     return environment.path.count_segments(type);
