@@ -257,8 +257,7 @@ inline constexpr Duration kLostOrderTimeout = 15s;
 inline constexpr Duration kBeaconInterval = 8s;
 /// The beacon interval of every other node. With its receptions, a beacon costs about 0.35 mC.
 inline constexpr Duration kSteadyStateBeaconInterval = 32s;
-/// A neighbour that has been silent for this long may be behind a partition. For as long after a
-/// state change, so may any neighbour.
+/// A neighbour that has been silent for this long may be behind a partition.
 inline constexpr Duration kPartitionDetectionTime = 4 * kSteadyStateBeaconInterval;
 /// A route or link is in use for this long after a packet: longer than the keepalive interval.
 inline constexpr Duration kActivityTimeout = 90s;

@@ -9,6 +9,10 @@ namespace fieldmesh {
 namespace {
 
 constexpr Duration kMinBeaconInterval = 2s;
+/// After a boot, weak links and short routes take several beacons to find.
+constexpr Duration kBootDiscoveryTime = kPartitionDetectionTime / 2;
+/// Each neighbour sends a beacon within this time of a state change.
+constexpr Duration kKeyShowTime = kBeaconInterval * 5 / 4;
 constexpr int kFirstBeaconReplyTimeouts = 8;
 /// A wake wave lasts one reply timeout longer.
 constexpr int kRouteRefreshReplyTimeouts = 4;
@@ -130,10 +134,11 @@ void Advertiser::send_probe_beacon() {
 
 void Advertiser::handle_state_change() {
   const Instant now = environment_.get_time();
-  steady_state_at_ = state_spread_at_ = now + kPartitionDetectionTime;
   route_refresh_ends_at_ = now + kRouteRefreshReplyTimeouts * environment_.get_reply_timeout();
+  key_shown_by_ = now + kKeyShowTime;
   if (beacon_interval_ <= kBeaconInterval) return;
-  beacon_interval_ = kBeaconInterval;
+  // One early beacon shows the key, and reaches a neighbour that the order has missed.
+  beacon_interval_ = 2 * kBeaconInterval;
   beacon_at_ = std::min(
       beacon_at_,
       now + environment_.draw_delay({}, kBeaconInterval + links_.scheduler.get_beacon_delay()));
@@ -231,16 +236,18 @@ void Advertiser::transmit_beacon(Instant now) {
 bool Advertiser::is_steady_state(Instant now) const {
   // A route that is lost without a withdrawal may lead into another partition.
   const Route& home = table_.get_routes()[0];
-  if (now < steady_state_at_ || !links_.keys.has_key() ||
+  if (now < Instant{kBootDiscoveryTime} || !links_.keys.has_key() ||
       !(home.is_reachable() || home.is_withdrawn()))
     return false;
   const NeighborSet sessions = links_.neighbors.get_sessions();
+  const KeyId key_id = links_.keys.get_adopted_key().get_id();
   for (const NeighborIndex index : sessions) {
     const Neighbor& neighbor = links_.neighbors[index];
-    // A weak link is often silent by chance, which matters only if it may have missed a state.
-    const bool is_relevant =
-        neighbor.quality.get_signal() >= kGoodSnrDb || neighbor.heard_at < state_spread_at_;
-    if (is_relevant && now - neighbor.heard_at > kPartitionDetectionTime) return false;
+    if (neighbor.shown_key_id != key_id && now >= key_shown_by_) return false;
+    // A weak link is often silent by chance.
+    if (neighbor.quality.get_signal() >= kGoodSnrDb &&
+        now - neighbor.heard_at > kPartitionDetectionTime)
+      return false;
   }
   return !sessions.empty();
 }

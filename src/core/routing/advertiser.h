@@ -70,10 +70,8 @@ class Advertiser final : public FrameSource {
   const RevocationLog& revocations_;
   RouteTable& table_;
   Duration beacon_interval_;
-  /// After a boot, weak links and short routes take several beacons to find.
-  Instant steady_state_at_{kPartitionDetectionTime / 2};
-  /// A neighbour that has been heard since then has had time to receive the current state.
-  Instant state_spread_at_{};
+  /// From then on, a neighbour that has not shown the key may be behind a partition.
+  Instant key_shown_by_{};
   Instant route_refresh_ends_at_{};
   int route_refresh_count_ = 0;
   /// The neighbours whose pending update answers a route request.

@@ -30,10 +30,18 @@ class BeaconTimingTest : public testing::Test {
   NodeDevice* pump = nullptr;
 };
 
-TEST_F(BeaconTimingTest, StateChangeShortensTheIntervalForALimitedTime) {
+TEST_F(BeaconTimingTest, StateChangeThatEveryNeighborShowsKeepsTheLongInterval) {
   EXPECT_LE(count_beacons(), 5U);
   ASSERT_TRUE(pump->get_node().submit_order(mesh.sign_revocation(NodeId{9})));
+  mesh.run_for(10s);
+  EXPECT_LE(count_beacons(), 5U);
+}
+
+TEST_F(BeaconTimingTest, IntervalIsShortUntilEveryNeighborHasShownTheKey) {
+  mesh.disconnect_devices(kRelay, kLeaf);
+  ASSERT_TRUE(pump->get_node().submit_order(mesh.sign_revocation(NodeId{9})));
   EXPECT_GE(count_beacons(), 12U);
+  mesh.connect_devices(kRelay, kLeaf);
   mesh.run_for(1min);
   EXPECT_LE(count_beacons(), 5U);
 }
