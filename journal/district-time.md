@@ -20,7 +20,7 @@ Commit d79490c0, seed 7101, one run each.
 | Woken | 0.16 | 1.16 | 1.86 | 2.54 | 3% | 2% | Asleep 60%, hold timer 13%, key 9%, other nodes 5% |
 | Key adopted | 0.55 | 1.47 | 2.20 | 2.61 | 3% | 2% | Asleep 51%, hold timer 14%, other nodes 10%, key 9% |
 | Confirmed at its pump | 0.93 | 3.12 | 5.44 | 22.1 | 3% | 2% | Other nodes 54%, asleep 21%, hold timer 7%, a sample 3%, a reply 3% |
-| Answer at each pump | 1.68 | 55 | About 78 | 88.6 | Below 2% | Below 2% | Other nodes 91%, a sample 3% |
+| Answer at each pump | 1.68 | 55 | Over 78 | 88.6 | Below 2% | Below 2% | Other nodes 91%, a sample 3% |
 
 **What the last answer waits for** is three things in a row:
 

@@ -13,8 +13,7 @@ constexpr std::size_t kFixedSegmentCount = 2 + kDirectLinkTime / kLinkKeepaliveI
 }  // namespace
 
 void DirectLinks::request_link(NodeId pump_id) {
-  if (!use_times_.contains(pump_id))
-    request_times_.try_emplace(pump_id, context_.clock.get_time());
+  if (!use_times_.contains(pump_id)) request_times_.try_emplace(pump_id, context_.clock.get_time());
 }
 
 void DirectLinks::handle_record(NodeId pump_id, NodeId source_id) {
