@@ -143,27 +143,35 @@ Result<Json> search_farm_sites(const RequestSender& send_request, const std::vec
   return Json{{"match_count", matches.size()}, {"sites", std::move(entries)}};
 }
 
-Result<std::vector<NodeId>> list_unreachable_pumps(const RequestSender& send_request,
-                                                   const std::vector<Site>& sites) {
+Result<PumpReachability> query_pump_reachability(const RequestSender& send_request,
+                                                 const std::vector<Site>& sites) {
   FIELDMESH_TRY_ASSIGN(const PumpSummaries summaries,
                        fetch_summaries(send_request, {{"cached", true}}));
   std::set<NodeId> ids;
   for (const Site& site : sites) {
-    if (site.role == Role::kPump && !site.is_spare && summaries.uptime > kPumpDiscoveryTime)
-      ids.insert(site.id);
+    if (site.role == Role::kPump && !site.is_spare) ids.insert(site.id);
   }
   for (const PumpSummary& pump : summaries.pumps) ids.erase(pump.id);
   if (!ids.empty()) {
     FIELDMESH_TRY_ASSIGN(const Json revocations, fetch_revocations(send_request));
     for (const Json& id : revocations.at("revoked")) ids.erase(id.get<NodeId>());
   }
-  for (const PumpSummary& pump : summaries.pumps) {
-    if (pump.unreachable_since) ids.insert(pump.id);
+  const bool is_discovered = summaries.uptime > kPumpDiscoveryTime;
+  std::set<NodeId> unheard_ids = is_discovered ? std::set<NodeId>{} : std::exchange(ids, {});
+  for (const PumpSummary& pump : std::span(summaries.pumps).subspan(1)) {
+    if (pump.unreachable_since) {
+      ids.insert(pump.id);
+    } else if (!pump.heard_at) {
+      unheard_ids.insert(pump.id);
+    }
   }
   for (const Site& site : sites) {
-    if (site.is_out_of_service) ids.erase(site.id);
+    if (!site.is_out_of_service) continue;
+    ids.erase(site.id);
+    unheard_ids.erase(site.id);
   }
-  return std::vector(ids.begin(), ids.end());
+  return PumpReachability{
+      {ids.begin(), ids.end()}, !unheard_ids.empty(), is_discovered || !sites.empty()};
 }
 
 }  // namespace fieldmesh::client

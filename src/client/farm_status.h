@@ -15,8 +15,17 @@ namespace fieldmesh::client {
 [[nodiscard]] Result<Json> search_farm_sites(const RequestSender& send_request,
                                              const std::vector<Site>& sites, std::string_view text);
 
-/// Returns the pumps in service that have missed a roll call, or that only `sites` knows of.
-[[nodiscard]] Result<std::vector<NodeId>> list_unreachable_pumps(const RequestSender& send_request,
-                                                                 const std::vector<Site>& sites);
+/// Covers only the pumps that are in service.
+struct PumpReachability {
+  /// They have missed a roll call, or only the site list knows of them.
+  std::vector<NodeId> unreachable_ids;
+  /// One has not answered since the asked pump has started, and is not overdue yet.
+  bool has_unheard_pump = false;
+  /// False while the asked pump, without a site list, may not know of every other yet.
+  bool has_every_pump = true;
+};
+
+[[nodiscard]] Result<PumpReachability> query_pump_reachability(const RequestSender& send_request,
+                                                               const std::vector<Site>& sites);
 
 }  // namespace fieldmesh::client

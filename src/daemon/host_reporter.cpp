@@ -1,7 +1,5 @@
 #include "daemon/host_reporter.h"
 
-#include <spdlog/spdlog.h>
-
 #include <sstream>
 
 #include "daemon/contact_file.h"
@@ -64,12 +62,8 @@ void HostReporter::save_snapshot() {
   contacts.index_revocations();
   save_at_ = exchange.get_time() + kSnapshotSaveInterval;
   const Result<> result = save_contact_file(snapshot_path_, contacts.get_snapshot().value());
-  if (result) {
-    saved_revision_ = contacts.get_revision();
-  } else if (!has_save_failed_) {
-    spdlog::warn("{}; retrying", result.error().message);
-  }
-  has_save_failed_ = !result;
+  if (result) saved_revision_ = contacts.get_revision();
+  save_error_ = result ? std::nullopt : std::optional(result.error().message);
 }
 
 }  // namespace fieldmesh::daemon

@@ -21,6 +21,8 @@ class HostReporter {
   Json report_alarms(Request& request);
   void set_site_list(const FarmRecords& records);
   void update_status(std::optional<Bytes<4>> site_list_revision);
+  /// Why contacts.json is outdated.
+  const std::optional<std::string>& get_storage_error() const { return save_error_; }
 
  private:
   /// Does nothing if the file is current. After a failure it stays due.
@@ -30,7 +32,7 @@ class HostReporter {
   std::filesystem::path snapshot_path_;
   std::uint64_t saved_revision_ = 0;
   Instant save_at_{};
-  bool has_save_failed_ = false;
+  std::optional<std::string> save_error_;
   HostStatus status_;
   Instant alarms_expire_at_{};
 };

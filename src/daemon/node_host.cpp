@@ -153,8 +153,9 @@ void NodeHost::update_quarantine() {
 // Only a sync shows that the disk has recovered, and the node may have nothing more to write.
 void NodeHost::retry_flash_sync() {
   const Instant now = clock_.get_time();
-  if (flash_.get_error() && now < flash_retry_at_) return;
+  if ((flash_.get_error() || update_file_.has_failed_write()) && now < flash_retry_at_) return;
   if (flash_.get_error()) std::ignore = flash_.sync_writes();
+  update_file_.retry_failed_write();
   flash_retry_at_ = now + kFlashRetryInterval;
 }
 
@@ -162,7 +163,8 @@ void NodeHost::update_storage_error() {
   auto error = flash_.get_error() ? flash_.get_error() : role_->get_storage_error();
   if (!error) error = installer_.get_storage_error();
   if (const Updater* updater = get_node().find_updater();
-      !error && updater != nullptr && updater->get_store().has_failed_write())
+      !error && (update_file_.has_failed_write() ||
+                 (updater != nullptr && updater->get_store().has_failed_write())))
     error = update_file_.get_error();
   if (error == storage_error_) return;
   storage_error_ = std::move(error);

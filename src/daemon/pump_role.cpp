@@ -42,8 +42,9 @@ class PumpRole final : public NodeRole {
 
   Node& get_node() override { return node_; }
   std::optional<std::string> get_storage_error() const override {
-    if (!node_.has_storage_failure()) return store_.find_damage();
-    return store_.get_commit_error();
+    if (node_.has_storage_failure()) return store_.get_commit_error();
+    if (auto damage = store_.find_damage()) return damage;
+    return host_reporter_.get_storage_error();
   }
   void archive_inbox() override {
     commands_.run_timers();

@@ -34,24 +34,40 @@ EraseProgress UpdateFile::step_erase(std::size_t page_index) {
 }
 
 bool UpdateFile::sync_writes() {
-  return !file_.is_open() || ::fdatasync(file_.get()) == 0 || record_error();
+  return !file_.is_open() || ::fdatasync(file_.get()) == 0 ||
+         record_failed_write(failed_range_.value_or(AddressRange{0, 1}));
+}
+
+void UpdateFile::retry_failed_write() {
+  if (!failed_range_) return;
+  const auto [address, size] = *failed_range_;
+  ByteVector bytes(size);
+  if (file_.is_open() && ::pread(file_.get(), bytes.data(), size, static_cast<off_t>(address)) < 0)
+    return;
+  if (store_bytes(address, bytes) && sync_writes()) failed_range_.reset();
 }
 
 bool UpdateFile::store_bytes(std::size_t address, ByteView inverted_bytes) {
+  const AddressRange range{address, inverted_bytes.size()};
   if (!file_.is_open()) {
     FileDescriptor file(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, kSecretFileMode));
-    if (!file.is_open() || !sync_directory(path_.parent_path())) return record_error();
+    if (!file.is_open() || !sync_directory(path_.parent_path())) return record_failed_write(range);
     file_ = std::move(file);
   }
   // After a short write, the next one reports the cause.
   while (!inverted_bytes.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(::pwrite(
         file_.get(), inverted_bytes.data(), inverted_bytes.size(), static_cast<off_t>(address)));
-    if (size < 0) return record_error();
+    if (size < 0) return record_failed_write(range);
     address += size;
     inverted_bytes = inverted_bytes.subspan(size);
   }
   return true;
+}
+
+bool UpdateFile::record_failed_write(AddressRange range) {
+  failed_range_ = range;
+  return record_error();
 }
 
 bool UpdateFile::record_error() {

@@ -1,6 +1,7 @@
 #include "station/alarm_monitor.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "station/health.h"
@@ -12,32 +13,62 @@ namespace {
 /// An evaluation can wait several times for a node that does not answer.
 constexpr std::chrono::seconds kMaxSnapshotAge{30};
 
-AlarmSnapshot evaluate_snapshot(StationContext& station) {
-  AlarmSnapshot snapshot;
-  for (const auto& [code, severity, message, is_known] : evaluate_alarms(collect_health(station))) {
-    if (message) snapshot.alarms[code] = {severity, *message};
-    if (!message && !is_known) snapshot.unknown_codes.emplace_back(code);
+/// Passes the codes of `alarms` to the node, whose summary shows them to the other pumps.
+void report_alarms(const PumpDirectory& directory, const ActiveAlarms& alarms) {
+  std::string codes;
+  for (const auto& [code, alarm] : alarms) codes += fmt::format("{} ", code);
+  try {
+    PumpClient(directory).call_method({{"method", "report_alarms"}, {"codes", codes}});
+  } catch (const ServiceError& error) {
+    spdlog::debug("cannot report the alarms to fieldmeshd: {}", error.what());
   }
-  return snapshot;
 }
 
 }  // namespace
 
-void AlarmMonitor::update_alarms() {
+AlarmSnapshot AlarmMonitor::update_alarms() {
   AlarmSnapshot snapshot;
+  bool has_node = false;
   try {
-    snapshot = evaluate_snapshot(station_);
+    const Health health = collect_health(station_);
+    snapshot = make_alarm_snapshot(health);
+    has_node = !health.node_error;
   } catch (const std::exception& exception) {
-    snapshot = station_.alarms.get_value().value_or(AlarmSnapshot{});
+    snapshot.alarms = station_.last_alarms.get_value();
+    for (const Alarm& alarm : evaluate_alarms({})) {
+      if (!snapshot.alarms.contains(alarm.code)) snapshot.unknown_codes.emplace_back(alarm.code);
+    }
     snapshot.alarms["station_down"] = {
         "critical", fmt::format("cannot evaluate the alarms: {}", exception.what())};
   }
-  station_.alarms.set_value(snapshot);
+  station_.unpublished_alarms.push_snapshot(snapshot);
+  save_snapshot(snapshot);
+  if (has_node) report_alarms(station_.directory, snapshot.alarms);
+  return snapshot;
+}
+
+void AlarmMonitor::save_snapshot(const AlarmSnapshot& snapshot) {
+  AlarmFile file{snapshot, {{"clock_step", station_.clock.encode_observed_step()}}};
   // The file's modification time shows that its contents are current.
   const std::filesystem::path path = station_.directory.get_alarm_path();
-  if (saved_snapshot_ == snapshot && ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0) == 0) return;
-  saved_snapshot_.reset();
-  if (save_alarm_snapshot(path, snapshot)) saved_snapshot_ = std::move(snapshot);
+  if (saved_file_ && saved_file_->snapshot == snapshot && saved_file_->state == file.state &&
+      ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0) == 0) {
+    return;
+  }
+  saved_file_.reset();
+  if (save_alarm_file(path, file)) saved_file_ = std::move(file);
+}
+
+void restore_alarms(StationContext& station, ActiveAlarms other_alarms) {
+  const std::filesystem::path path = station.directory.get_alarm_path();
+  AlarmFile file = load_alarm_file(path).value_or(AlarmFile{});
+  file.snapshot.alarms.merge(other_alarms);
+  station.last_alarms.set_value(std::move(file.snapshot.alarms));
+  try {
+    station.clock.restore_observed_step(file.state.value("clock_step", Json()));
+  } catch (const Json::exception& exception) {
+    spdlog::warn("ignoring clock_step of {}: {}", path.native(), exception.what());
+  }
 }
 
 AlarmSnapshot query_alarms(StationContext& station) {
@@ -47,16 +78,20 @@ AlarmSnapshot query_alarms(StationContext& station) {
   if (!error && is_scheduler_running(station.directory) &&
       std::chrono::abs(std::filesystem::file_time_type::clock::now() - written_at) <
           kMaxSnapshotAge) {
-    if (auto snapshot = load_alarm_snapshot(path)) return *std::move(snapshot);
+    if (auto file = load_alarm_file(path)) return std::move(file->snapshot);
   }
-  AlarmSnapshot snapshot = evaluate_snapshot(station);
+  restore_alarms(station);
+  station.pending_tasks.set_value({StationTask::kPrograms, StationTask::kBridge,
+                                   StationTask::kBackups, StationTask::kRetention,
+                                   StationTask::kAlarmCommand});
+  AlarmSnapshot snapshot = make_alarm_snapshot(collect_health(station));
   snapshot.alarms["station_down"] = {"critical",
                                      "`fieldmesh-station serve` is not running or does not "
                                      "respond, so no program, backup or alarm command runs"};
   for (const char* code :
        {"program_failed", "program_incomplete", "backup_overdue", "backup_on_same_disk",
         "mqtt_down", "retention_failed", "alarm_command_failed"}) {
-    snapshot.unknown_codes.emplace_back(code);
+    if (!snapshot.alarms.contains(code)) snapshot.unknown_codes.emplace_back(code);
   }
   return snapshot;
 }

@@ -11,13 +11,19 @@ class AlarmMonitor {
 
   explicit AlarmMonitor(StationContext& station) : station_(station) {}
 
-  /// Updates StationContext::alarms and the snapshot's file. Call it every kInterval.
-  void update_alarms();
+  /// Passes the alarms to their file, the bridge and the node. Call it every kInterval.
+  AlarmSnapshot update_alarms();
 
  private:
+  void save_snapshot(const AlarmSnapshot& snapshot);
+
   StationContext& station_;
-  std::optional<AlarmSnapshot> saved_snapshot_;
+  std::optional<AlarmFile> saved_file_;
 };
+
+/// Continues with the alarms that the previous station has saved, and with `other_alarms`. Call it
+/// before the first evaluation.
+void restore_alarms(StationContext& station, ActiveAlarms other_alarms = {});
 
 /// Returns the alarms of the pump's running station. Without one that responds, returns those that
 /// `station` can evaluate by itself, and `station_down`.

@@ -21,18 +21,30 @@ Json encode_alarm_snapshot(const AlarmSnapshot& snapshot) {
   return {{"alarms", alarms}, {"unknown_alarms", snapshot.unknown_codes}};
 }
 
-Result<> save_alarm_snapshot(const std::filesystem::path& path, const AlarmSnapshot& snapshot) {
-  return write_file_with_spare(path, serialize_json(encode_alarm_snapshot(snapshot)),
-                               kAlarmFileSpareBytes);
+Result<> save_alarm_file(const std::filesystem::path& path, const AlarmFile& file) {
+  Json json = encode_alarm_snapshot(file.snapshot);
+  for (Json& entry : json.at("alarms")) {
+    const ActiveAlarm& alarm = file.snapshot.alarms.at(entry.at("code"));
+    entry["node_boot"] = to_underlying(alarm.node_boot);
+    entry["suspect_ids"] = alarm.suspect_ids;
+  }
+  json["state"] = file.state;
+  return write_file_with_spare(path, serialize_json(json), kAlarmFileSpareBytes);
 }
 
-std::optional<AlarmSnapshot> load_alarm_snapshot(const std::filesystem::path& path) {
+std::optional<AlarmFile> load_alarm_file(const std::filesystem::path& path) {
   try {
     const Json json = Json::parse(read_file(path).value_or(""));
-    AlarmSnapshot snapshot{.unknown_codes = json.at("unknown_alarms")};
-    for (const Json& alarm : json.at("alarms"))
-      snapshot.alarms[alarm.at("code")] = {alarm.at("severity"), alarm.at("message")};
-    return snapshot;
+    // A file of 0.4.0 lacks `state`, `node_boot` and `suspect_ids`.
+    AlarmFile file{{.unknown_codes = json.at("unknown_alarms")}};
+    file.state = json.value("state", Json::object());
+    for (const Json& alarm : json.at("alarms")) {
+      file.snapshot.alarms[alarm.at("code")] = {
+          alarm.at("severity"), alarm.at("message"),
+          client::BootId{alarm.value("node_boot", std::uint64_t{0})},
+          alarm.value("suspect_ids", std::vector<NodeId>{})};
+    }
+    return file;
   } catch (const Json::exception&) {
     return std::nullopt;
   }

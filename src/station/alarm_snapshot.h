@@ -11,13 +11,19 @@ namespace fieldmesh::station {
 struct ActiveAlarm {
   std::string severity;
   std::string message;
+  /// The boot of the node in which the cause was last observed.
+  client::BootId node_boot{};
+  /// The devices whose revocation ends the cause.
+  std::vector<NodeId> suspect_ids;
 
   bool operator==(const ActiveAlarm&) const = default;
 };
 
+/// By code.
+using ActiveAlarms = std::map<std::string, ActiveAlarm>;
+
 struct AlarmSnapshot {
-  /// By code.
-  std::map<std::string, ActiveAlarm> alarms;
+  ActiveAlarms alarms;
   /// The alarms that may be active, but cannot be evaluated now.
   std::vector<std::string> unknown_codes;
 
@@ -26,10 +32,17 @@ struct AlarmSnapshot {
 
 /// Has `alarms` and `unknown_alarms` as in the status, with the critical ones first.
 Json encode_alarm_snapshot(const AlarmSnapshot& snapshot);
+
+/// The contents of alarms.json or alarms.delivered.
+struct AlarmFile {
+  AlarmSnapshot snapshot;
+  /// What else the file's writer continues with after a restart.
+  Json state = Json::object();
+};
+
 /// Works on a full disk once it has succeeded for `path`.
-[[nodiscard]] Result<> save_alarm_snapshot(const std::filesystem::path& path,
-                                           const AlarmSnapshot& snapshot);
+[[nodiscard]] Result<> save_alarm_file(const std::filesystem::path& path, const AlarmFile& file);
 /// Returns nullopt if the file is missing or damaged.
-std::optional<AlarmSnapshot> load_alarm_snapshot(const std::filesystem::path& path);
+std::optional<AlarmFile> load_alarm_file(const std::filesystem::path& path);
 
 }  // namespace fieldmesh::station

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "station/alarm_monitor.h"
-#include "station/alarm_notifier.h"
 #include "station/mqtt_session.h"
 #include "station/program_scheduler.h"
 #include "station/pruning.h"
@@ -20,6 +19,7 @@ constexpr seconds kMinReconnectDelay{1};
 constexpr seconds kMaxReconnectDelay{8};
 constexpr seconds kRetentionInterval{60};
 constexpr std::chrono::milliseconds kProgramInterval{500};
+constexpr std::chrono::milliseconds kAlarmQueueInterval{200};
 constexpr seconds kBackupCheckInterval{2};
 /// Bounds the rate of fsync calls.
 constexpr seconds kSaveInterval{1};
@@ -74,6 +74,7 @@ void report_bridge_status(StationContext& station, const PublishPosition& positi
                 error.value_or("connected"));
   }
   station.bridge_status.set_value(BridgeStatus{position.acknowledged_cursor, position.boot, error});
+  station.mark_task_evaluated(StationTask::kBridge);
 }
 
 }  // namespace
@@ -121,28 +122,31 @@ void run_programs(StationContext& station, const std::stop_token& stop_token) {
   ProgramScheduler scheduler(station.directory, station.sites);
   while (!stop_token.stop_requested()) {
     station.program_alarms.set_value(scheduler.advance_programs());
+    station.mark_task_evaluated(StationTask::kPrograms);
     sleep_unless_stopped(kProgramInterval, stop_token);
   }
 }
 
-void run_alarm_monitor(StationContext& station, const std::stop_token& stop_token) {
+void run_alarm_monitor(StationContext& station, AlarmNotifier* notifier,
+                       const std::stop_token& stop_token) {
   AlarmMonitor monitor(station);
   // The other tasks report their first results meanwhile.
   sleep_unless_stopped(kProgramInterval, stop_token);
   while (!stop_token.stop_requested()) {
-    monitor.update_alarms();
+    const AlarmSnapshot snapshot = monitor.update_alarms();
+    if (notifier != nullptr) notifier->queue_changes(snapshot);
     sleep_unless_stopped(AlarmMonitor::kInterval, stop_token);
   }
 }
 
-void run_alarm_command(StationContext& station, const std::string& command,
+void run_alarm_command(StationContext& station, AlarmNotifier& notifier,
                        const std::stop_token& stop_token) {
-  AlarmNotifier notifier(station.directory, command);
   while (!stop_token.stop_requested()) {
-    if (const auto snapshot = station.alarms.get_value())
-      station.alarm_command_error.set_value(notifier.deliver_changes(*snapshot));
-    // Longer than the monitor's, so that each call has a later evaluation.
-    sleep_unless_stopped(AlarmMonitor::kInterval + seconds(1), stop_token);
+    const bool has_run = notifier.deliver_next_change();
+    station.alarm_command_error.set_value(notifier.get_failure());
+    if (has_run) continue;
+    station.mark_task_evaluated(StationTask::kAlarmCommand);
+    sleep_unless_stopped(kAlarmQueueInterval, stop_token);
   }
 }
 
@@ -151,6 +155,7 @@ void run_backups(StationContext& station, const BackupPolicy& policy,
   BackupSchedule schedule(station, policy);
   while (!stop_token.stop_requested()) {
     schedule.run_due_backup(stop_token);
+    station.mark_task_evaluated(StationTask::kBackups);
     sleep_unless_stopped(kBackupCheckInterval, stop_token);
   }
 }
@@ -164,7 +169,9 @@ void run_retention(StationContext& station, std::chrono::days max_age,
     } catch (const std::exception& exception) {
       error = fmt::format("cannot delete old readings: {}", exception.what());
     }
+    if (stop_token.stop_requested()) return;  // A cancelled pass has no result.
     station.retention_error.set_value(error);
+    station.mark_task_evaluated(StationTask::kRetention);
     sleep_unless_stopped(error ? kMaxReconnectDelay : kRetentionInterval, stop_token);
   }
 }

@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "station/access_token.h"
+#include "station/alarm_notifier.h"
 #include "station/backup_schedule.h"
 #include "station/mqtt_client.h"
 #include "station/service_state.h"
@@ -27,9 +28,10 @@ void run_retention(StationContext& station, std::chrono::days max_age,
 /// Runs the irrigation programs until `stop_token` is set.
 void run_programs(StationContext& station, const std::stop_token& stop_token);
 
-/// Each runs until `stop_token` is set.
-void run_alarm_monitor(StationContext& station, const std::stop_token& stop_token);
-void run_alarm_command(StationContext& station, const std::string& command,
+/// Each runs until `stop_token` is set. `notifier` is null without an alarm command.
+void run_alarm_monitor(StationContext& station, AlarmNotifier* notifier,
+                       const std::stop_token& stop_token);
+void run_alarm_command(StationContext& station, AlarmNotifier& notifier,
                        const std::stop_token& stop_token);
 void run_backups(StationContext& station, const BackupPolicy& policy,
                  const std::stop_token& stop_token);

@@ -85,6 +85,19 @@ std::optional<std::string> ClockMonitor::find_fault(const Database& database,
   return find_stored_step(database, uptime);
 }
 
+Json ClockMonitor::encode_observed_step() {
+  const std::scoped_lock lock(mutex_);
+  return observed_step_ ? encoded_step_ : Json();
+}
+
+void ClockMonitor::restore_observed_step(const Json& json) {
+  if (json.is_null()) return;
+  const std::scoped_lock lock(mutex_);
+  observed_at_ = decode_saved_instant(json.at("observed_at"));
+  observed_step_ = json.at("message").get<std::string>();
+  encoded_step_ = json;
+}
+
 std::optional<std::string> ClockMonitor::find_observed_step() {
   const std::scoped_lock lock(mutex_);
   const SteadyTime now = std::chrono::steady_clock::now();
@@ -95,6 +108,7 @@ std::optional<std::string> ClockMonitor::find_observed_step() {
   if (std::chrono::abs(last_wall_time_ - expected_time) > kMaxCorrection) {
     observed_step_ = describe_step(expected_time, last_wall_time_);
     observed_at_ = now;
+    encoded_step_ = {{"message", *observed_step_}, {"observed_at", encode_saved_instant(now)}};
   }
   if (now > observed_at_ + kAlarmDuration) observed_step_.reset();
   return observed_step_;

@@ -6,6 +6,7 @@
 #include "pump_store/database.h"
 #include "pump_store/system_wall_clock.h"
 #include "pump_store/uptime_record.h"
+#include "station/saved_instant.h"
 
 namespace fieldmesh::station {
 
@@ -16,10 +17,12 @@ class ClockMonitor {
   /// Describes why the clock is wrong, or was wrong during the last day.
   std::optional<std::string> find_fault(const Database& database,
                                         const std::optional<UptimeRecord>& uptime);
+  /// Returns the last step that this monitor has observed, or null. No stored message may show it.
+  Json encode_observed_step();
+  /// Takes an earlier station's encode_observed_step(). Throws Json::exception if it is malformed.
+  void restore_observed_step(const Json& json);
 
  private:
-  using SteadyTime = std::chrono::steady_clock::time_point;
-
   std::optional<std::string> find_observed_step();
 
   std::mutex mutex_;
@@ -27,6 +30,8 @@ class ClockMonitor {
   SteadyTime last_steady_time_ = std::chrono::steady_clock::now();
   std::optional<std::string> observed_step_;
   SteadyTime observed_at_;
+  /// Encoded once, so that the saved file does not change with each evaluation.
+  Json encoded_step_;
 };
 
 }  // namespace fieldmesh::station

@@ -43,10 +43,9 @@ void add_node_metrics(const client::Status& node, MetricWriter& writer) {
 
 /// They start again at 0 when the pump learns that it has lost its disk. A lower value that did not
 /// would be counted a second time.
-void add_stored_counters(const Health& health, MetricWriter& writer) {
+void add_stored_counters(const Health& health, const ReadingLosses& losses, MetricWriter& writer) {
   // The disk may be an image, which no controller has revealed yet.
   if (health.node && health.node->is_quarantined && !health.node->is_restored) return;
-  const ReadingLosses& losses = health.losses;
   writer.add_metric("lost_messages_total", "Messages that could not be refilled.",
                     losses.lost_count);
   writer.add_metric("recovered_messages_total", "Lost messages that have arrived after all.",
@@ -81,13 +80,14 @@ std::string format_metrics(const Health& health) {
   MetricWriter writer;
   writer.start_family("alarm", "1 while the alarm is active.");
   for (const Alarm& alarm : evaluate_alarms(health)) {
-    if (alarm.is_known || alarm.message)
-      writer.add_sample("code", alarm.code, alarm.message ? 1 : 0);
+    if (!alarm.is_unknown()) writer.add_sample("code", alarm.code, alarm.message ? 1 : 0);
+  }
+  if (health.losses) {
+    writer.add_metric("refill_backlog_messages", "Messages that controllers have yet to refill.",
+                      count_refill_backlog(*health.losses));
+    add_stored_counters(health, *health.losses, writer);
   }
   if (health.available_bytes) {
-    writer.add_metric("refill_backlog_messages", "Messages that controllers have yet to refill.",
-                      count_refill_backlog(health.losses));
-    add_stored_counters(health, writer);
     writer.add_metric("database_bytes", "Size of the station database.", health.database_bytes);
     writer.add_metric("available_bytes", "Space for new readings.", *health.available_bytes);
   }

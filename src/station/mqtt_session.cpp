@@ -146,10 +146,10 @@ bool MqttSession::check_pump_connection() {
 }
 
 std::optional<std::string> MqttSession::get_error() const {
-  for (const auto* error : {&error_, &event_refusal_, &response_refusal_}) {
+  for (const auto* error : {&error_, &event_refusal_, &response_refusal_, &state_refusal_}) {
     if (*error) return *error;
   }
-  return state_refusal_;
+  return alarms_.get_refusal();
 }
 
 std::string MqttSession::get_command_filter() const {
@@ -224,6 +224,7 @@ void MqttSession::record_progress() {
     const auto& [cursor, change_serial, packet, probe, sent_at] = sent_events_.front();
     if (packet && !client_.is_acknowledged(*packet)) break;
     if (packet) event_refusal_.reset();
+    has_event_answer_ = has_event_answer_ || packet;
     if (const auto refusal = packet ? client_.find_refusal(*packet) : std::nullopt) {
       handle_event_refusal(*refusal);
       break;
@@ -333,7 +334,7 @@ std::optional<MqttMessage> MqttSession::encode_event(const Database& database,
 // Responses and events alternate, so neither can starve the other.
 void MqttSession::publish_queued_messages() {
   publish_checkpoint();
-  publish_alarms();
+  alarms_.publish_alarms();
   const auto has_due_response = [this] {
     return !responses_.empty() &&
            responses_.front().backlog_end <= client_.get_earliest_arrival_time();
@@ -396,26 +397,6 @@ void MqttSession::publish_checkpoint() {
       {checkpoint_topic_, format_checkpoint(checkpoint_), /*is_retained=*/true},
       /*is_optional=*/true);
   next_checkpoint_time_ = get_steady_time() + kPollInterval;
-}
-
-void MqttSession::publish_alarms() {
-  if (alarm_packet_) {
-    if (!client_.is_acknowledged(*alarm_packet_)) return;
-    if (const auto refusal = client_.find_refusal(*alarm_packet_)) spdlog::warn("{}", *refusal);
-    alarm_packet_.reset();
-  }
-  std::optional<AlarmSnapshot> snapshot = station_.alarms.get_value();
-  if (!snapshot || snapshot == published_alarms_ || !client_.has_send_quota()) return;
-  Json payload = encode_alarm_snapshot(*snapshot);
-  MqttMessage message{topic_prefix_ + "/alarms", serialize_json(payload), /*is_retained=*/true};
-  if (!client_.fits_packet_limit(message)) {
-    for (Json& alarm : payload.at("alarms")) alarm.erase("message");
-    payload["truncated"] = true;
-    message.payload = serialize_json(payload);
-  }
-  published_alarms_ = std::move(snapshot);
-  if (client_.fits_packet_limit(message))
-    alarm_packet_ = client_.publish_message(message, /*is_optional=*/true);
 }
 
 MqttMessage MqttSession::make_event(std::string_view device, std::string_view event,

@@ -5,6 +5,7 @@
 
 #include "pump_store/inbox_query.h"
 #include "station/acceptance_tracker.h"
+#include "station/alarm_publisher.h"
 #include "station/mqtt_command.h"
 #include "station/publish_progress.h"
 #include "station/pump_client.h"
@@ -21,9 +22,12 @@ class MqttSession {
 
   /// Waits briefly for activity, executes received commands, and publishes new messages.
   void exchange_messages();
-  /// True while the broker has yet to accept the subscription and the state `online`.
-  bool is_starting() const { return pump_ && online_packet_; }
-  /// Why readings, the state or responses are not being published.
+  /// True while the broker has yet to answer the subscription, the state `online` or the first
+  /// event, any of which it may refuse as it did in an earlier session.
+  bool is_starting() const {
+    return pump_ && (online_packet_ || (!has_event_answer_ && !sent_events_.empty()));
+  }
+  /// Why readings, the state, responses or alarms are not being published.
   std::optional<std::string> get_error() const;
 
  private:
@@ -67,7 +71,6 @@ class MqttSession {
   void publish_next_event();
   void publish_next_response();
   void publish_checkpoint();
-  void publish_alarms();
   /// Returns `commands_.end()` if no command may start now.
   std::deque<MqttCommand>::iterator find_next_command();
   void execute_commands();
@@ -93,8 +96,8 @@ class MqttSession {
   PublishCheckpoint checkpoint_;
   std::optional<PacketId> checkpoint_packet_;
   SteadyTime next_checkpoint_time_;
-  std::optional<AlarmSnapshot> published_alarms_;
-  std::optional<PacketId> alarm_packet_;
+  AlarmPublisher alarms_{client_, station_.unpublished_alarms, topic_prefix_ + "/alarms"};
+  bool has_event_answer_ = false;
   std::optional<std::string> error_;
   /// Set until the broker accepts the next event.
   std::optional<std::string> event_refusal_;

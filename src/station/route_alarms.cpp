@@ -8,8 +8,6 @@ namespace fieldmesh::station {
 namespace {
 
 constexpr std::size_t kMaxListedEntryCount = 5;
-/// Three contacts in a row are missing.
-constexpr auto kAreaSilence = 3 * kMaxReadingIntervalWithoutKeepalive;
 /// Fewer silent controllers are a fault of those devices.
 constexpr std::size_t kMinAreaSize = 5;
 /// A little more than the radio's range, so that the neighbours of a site are in adjacent cells.
@@ -77,6 +75,12 @@ std::string describe_silent_area(const SilentArea& area, const SiteIndex& sites)
 
 }  // namespace
 
+std::vector<NodeId> list_suspect_ids(const std::vector<client::RouteSuspect>& suspects) {
+  std::vector<NodeId> ids(suspects.size());
+  std::ranges::transform(suspects, ids.begin(), &client::RouteSuspect::node);
+  return ids;
+}
+
 std::optional<std::string> check_route_suspects(const std::vector<client::RouteSuspect>& suspects,
                                                 const SiteIndex& sites) {
   if (suspects.empty()) return std::nullopt;
@@ -95,9 +99,7 @@ std::optional<std::string> check_route_suspects(const std::vector<client::RouteS
 }
 
 std::optional<std::string> check_silent_areas(const ControllerTable& table, WallTime now,
-                                              std::chrono::duration<double> uptime,
                                               const SiteIndex& sites) {
-  if (uptime <= kAreaSilence || table.has_storage_error) return std::nullopt;
   std::vector<SilentArea> areas;
   for (auto cells = find_silent_cells(table, now, sites); !cells.empty();) {
     if (SilentArea area = take_silent_area(cells); area.size() >= kMinAreaSize)

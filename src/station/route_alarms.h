@@ -7,11 +7,14 @@
 
 namespace fieldmesh::station {
 
+/// Three contacts in a row are missing.
+inline constexpr auto kAreaSilence = 3 * kMaxReadingIntervalWithoutKeepalive;
+
+std::vector<NodeId> list_suspect_ids(const std::vector<client::RouteSuspect>& suspects);
 std::optional<std::string> check_route_suspects(const std::vector<client::RouteSuspect>& suspects,
                                                 const SiteIndex& sites);
-/// `uptime` is that of the pump's node, which hears nobody while it is down.
+/// The result proves nothing unless the node has stored every contact for kAreaSilence.
 std::optional<std::string> check_silent_areas(const ControllerTable& table, WallTime now,
-                                              std::chrono::duration<double> uptime,
                                               const SiteIndex& sites);
 
 }  // namespace fieldmesh::station

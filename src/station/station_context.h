@@ -1,6 +1,6 @@
 #pragma once
 
-#include "station/alarm_snapshot.h"
+#include "station/alarm_queue.h"
 #include "station/clock_monitor.h"
 #include "station/codec_set.h"
 #include "station/command_dispatcher.h"
@@ -18,6 +18,12 @@ class Synchronized {
   void set_value(T value) {
     const std::scoped_lock lock(mutex_);
     value_ = std::move(value);
+  }
+  /// Calls `update` with the value, which no other thread accesses meanwhile.
+  template <typename Function>
+  void update_value(Function update) {
+    const std::scoped_lock lock(mutex_);
+    update(value_);
   }
 
  private:
@@ -49,8 +55,8 @@ struct BackupStatus {
   bool is_on_same_disk = false;
 };
 
-/// The messages of the active alarms, by code.
-using AlarmMessages = std::map<std::string, std::string>;
+/// The parts of the station that evaluate an alarm's condition on their own schedule.
+enum class StationTask : std::uint8_t { kPrograms, kBridge, kBackups, kRetention, kAlarmCommand };
 
 /// What the threads of a running station share.
 struct StationContext {
@@ -69,9 +75,15 @@ struct StationContext {
   Synchronized<ProgramAlarms> program_alarms;
   Synchronized<BackupStatus> backup_status;
   Synchronized<std::optional<std::string>> alarm_command_error;
-  Synchronized<AlarmMessages> last_alarms;
-  /// Empty until the AlarmMonitor has evaluated them.
-  Synchronized<std::optional<AlarmSnapshot>> alarms;
+  /// The tasks that have no result yet, so that their alarms stay as an earlier station left them.
+  Synchronized<std::set<StationTask>> pending_tasks;
+  Synchronized<ActiveAlarms> last_alarms;
+  AlarmQueue unpublished_alarms;
+
+  /// Call it once the task's result is set.
+  void mark_task_evaluated(StationTask task) {
+    pending_tasks.update_value([task](auto& tasks) { tasks.erase(task); });
+  }
 };
 
 }  // namespace fieldmesh::station

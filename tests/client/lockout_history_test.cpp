@@ -174,7 +174,7 @@ TEST_F(LockoutHistoryTest, EmptyPumpReportsAListedPumpThatItNeverHearsAsUnreacha
   replace_disk(1);
   const auto list_unreachable_ids = [this] {
     const auto sender = std::bind_front(&ModelPump::execute_request, &farm.get_pump(1));
-    return client::list_unreachable_pumps(sender, farm.list_sites()).value();
+    return client::query_pump_reachability(sender, farm.list_sites()).value().unreachable_ids;
   };
   farm.run_for(1min);
   EXPECT_THAT(list_unreachable_ids(), testing::IsEmpty());

@@ -107,7 +107,7 @@ TEST_F(HealthTest, RevocationEndsTheAlarmOfAClone) {
 TEST_F(HealthTest, AlarmsNameSites) {
   health.sites.index =
       std::make_shared<SiteIndex>(std::vector<Site>{{.id = NodeId{17}, .name = "Long Acre"}});
-  health.interrupted_ids = {NodeId{17}, NodeId{18}};
+  health.interrupted_ids = std::vector{NodeId{17}, NodeId{18}};
   EXPECT_THAT(get_alarm_message("irrigation_interrupted"), HasSubstr(R"((17 "Long Acre", 18))"));
 }
 

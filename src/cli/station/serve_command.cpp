@@ -9,6 +9,7 @@
 #include "host/duration_text.h"
 #include "host/file.h"
 #include "host/site_list.h"
+#include "station/alarm_monitor.h"
 #include "station/background_tasks.h"
 #include "station/http_server.h"
 #include "station/station_lock.h"
@@ -70,6 +71,15 @@ void print_url(const std::string& url, const AccessToken& token, const std::stri
                       fmt::format("Console: {}/{}\nToken:   {}", url, fragment, token_path));
 }
 
+std::set<StationTask> list_configured_tasks(const ServeOptions& options) {
+  std::set tasks{StationTask::kPrograms};
+  if (!options.broker.host.empty()) tasks.insert(StationTask::kBridge);
+  if (!options.backup.directory.empty()) tasks.insert(StationTask::kBackups);
+  if (options.retained_day_count) tasks.insert(StationTask::kRetention);
+  if (options.alarm_command) tasks.insert(StationTask::kAlarmCommand);
+  return tasks;
+}
+
 void run_serve(const ServeOptions& options, const PumpDirectory& directory, Output& output) {
   configure_allocators();
   StationContext station(directory,
@@ -84,6 +94,10 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
   const std::vector<FileDescriptor> locks =
       unwrap_result(add_context("a pump can have only one station", lock_station(directory)));
   const sigset_t stop_signals = block_stop_signals();
+  std::optional<AlarmNotifier> notifier;
+  if (options.alarm_command) notifier.emplace(directory, *options.alarm_command);
+  restore_alarms(station, notifier ? notifier->get_alarms() : ActiveAlarms{});
+  station.pending_tasks.set_value(list_configured_tasks(options));
   HttpServer server(station, http_token, options.http);
 
   std::stop_source stop_source;
@@ -96,10 +110,10 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
   tasks.push_back(
       std::async(std::launch::async, run_programs, std::ref(station), stop_source.get_token()));
   tasks.push_back(std::async(std::launch::async, run_alarm_monitor, std::ref(station),
-                             stop_source.get_token()));
-  if (options.alarm_command) {
+                             notifier ? &*notifier : nullptr, stop_source.get_token()));
+  if (notifier) {
     tasks.push_back(std::async(std::launch::async, run_alarm_command, std::ref(station),
-                               *options.alarm_command, stop_source.get_token()));
+                               std::ref(*notifier), stop_source.get_token()));
   }
   if (!options.backup.directory.empty()) {
     tasks.push_back(std::async(std::launch::async, run_backups, std::ref(station), options.backup,
