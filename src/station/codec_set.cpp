@@ -2,45 +2,64 @@
 
 #include <regex>
 
+#include "client/valve_client.h"
 #include "host/file.h"
+#include "host/text.h"
 
 namespace fieldmesh::station {
 namespace {
 
+/// Unlike Json, it inserts a key in logarithmic time. It is never copied, because a copy recurses
+/// as deeply as the file is nested.
+using CodecJson = nlohmann::json;
+
 constexpr std::size_t kMaxCodecFileBytes = 1 << 20;
-constexpr int kMaxCodecDepth = 5;
+/// More than a payload has bytes. It bounds the time that each reading takes.
+constexpr std::size_t kMaxCodecFieldCount = 256;
+/// Both bound the time for folding the names.
+constexpr std::size_t kMaxCodecBlockCount = 10'000;
+constexpr std::size_t kMaxCodecBlockBytes = 400;
+/// A channel, a type and one byte.
+constexpr std::size_t kMinLppBytes = 3;
 constexpr std::size_t kMaxCodecTextBytes = 64;
 
-void check_object_keys(const Json& object, const char* name, const std::set<std::string>& keys) {
+void check_object_keys(const CodecJson& object, const char* name,
+                       const std::set<std::string>& keys) {
   if (!object.is_object()) throw ServiceError(kBadRequest, "{} must be an object", name);
   for (const auto& [key, value] : object.items()) {
     if (!keys.contains(key))
-      throw ServiceError(kBadRequest, "{} has the key {:?}; expected {}", name, key,
-                         fmt::join(keys, ", "));
+      throw ServiceError(kBadRequest, "{} has the key {:?}; expected {}", name,
+                         key.substr(0, kMaxCodecTextBytes), fmt::join(keys, ", "));
   }
 }
 
-/// Returns the empty list if `key` is absent. A list that is present must have an element.
-Json get_codec_list(const Json& object, const char* key) {
-  if (!object.contains(key)) return Json::array();
-  if (object.at(key).is_array() && !object.at(key).empty()) return object.at(key);
+const CodecJson& get_codec_member(const CodecJson& object, const char* key) {
+  static const CodecJson kAbsent;
+  return object.contains(key) ? object.at(key) : kAbsent;
+}
+
+/// Returns no elements if `key` is absent. A list that is present must have an element.
+const CodecJson& get_codec_list(const CodecJson& object, const char* key) {
+  const CodecJson& list = get_codec_member(object, key);
+  if (!object.contains(key) || (list.is_array() && !list.empty())) return list;
   throw ServiceError(kBadRequest, "{} must be a list that is not empty", key);
 }
 
-std::string get_codec_text(const Json& object, const char* key) {
-  const Json value = object.value(key, Json(""));
+std::string get_codec_text(const CodecJson& object, const char* key) {
+  if (!object.contains(key)) return {};
+  const CodecJson& value = object.at(key);
   if (value.is_string() && value.get<std::string>().size() <= kMaxCodecTextBytes) return value;
   throw ServiceError(kBadRequest, "{} must be a string of at most {} bytes", key,
                      kMaxCodecTextBytes);
 }
 
-double get_codec_number(const Json& object, const char* key, double default_value) {
-  const Json value = object.value(key, Json(default_value));
-  if (value.is_number()) return value;
+double get_codec_number(const CodecJson& object, const char* key, double default_value) {
+  if (!object.contains(key)) return default_value;
+  if (object.at(key).is_number()) return object.at(key);
   throw ServiceError(kBadRequest, "{} must be a number", key);
 }
 
-std::size_t convert_codec_integer(const Json& value, const char* name, std::size_t max_value) {
+std::size_t convert_codec_integer(const CodecJson& value, const char* name, std::size_t max_value) {
   if (value.is_number_unsigned() && value.get<std::size_t>() <= max_value) return value;
   throw ServiceError(kBadRequest, "{} must be an integer from 0 to {}", name, max_value);
 }
@@ -59,7 +78,7 @@ NumberType parse_number_type(const std::string& text) {
           !text.ends_with("le")};
 }
 
-CodecField parse_codec_field(const Json& json, bool is_cayenne_lpp) {
+CodecField parse_codec_field(const CodecJson& json, bool is_cayenne_lpp) {
   check_object_keys(json, "a field",
                     is_cayenne_lpp
                         ? std::set<std::string>{"name", "lpp", "scale", "add", "unit"}
@@ -71,94 +90,202 @@ CodecField parse_codec_field(const Json& json, bool is_cayenne_lpp) {
                    .lpp_name = get_codec_text(json, "lpp")};
   if (field.name.empty()) throw ServiceError(kBadRequest, "a field needs a name");
   if (is_cayenne_lpp) {
-    if (field.lpp_name.empty())
-      throw ServiceError(kBadRequest, "{} needs lpp, such as \"humidity_1\"", field.name);
+    const std::optional<std::string_view> unit = find_lpp_unit(field.lpp_name);
+    if (!unit) {
+      throw ServiceError(kBadRequest,
+                         "lpp of {} is {:?}; expected a Cayenne LPP type and a channel, such as "
+                         "\"humidity_1\"",
+                         field.name, field.lpp_name);
+    }
+    if (!json.contains("unit") && field.scale == 1) field.unit = *unit;
     return field;
   }
   field.type = parse_number_type(get_codec_text(json, "type"));
-  field.offset = convert_codec_integer(json.value("offset", Json()), "offset",
+  field.offset = convert_codec_integer(get_codec_member(json, "offset"), "offset",
                                        kMaxPayloadBytes - field.type.size);
   return field;
 }
 
-}  // namespace
-
-CodecSet::CodecSet(std::string_view text) {
-  const auto limit_depth = [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-    if (depth > kMaxCodecDepth) throw ServiceError(kBadRequest, "the file is nested too deeply");
-    return true;
-  };
-  if (text.find('\0') != std::string_view::npos)
-    throw ServiceError(kBadRequest, "the file has a NUL byte, as UTF-16 does; save it as UTF-8");
-  Json document;
-  try {
-    document = Json::parse(text, limit_depth, /*allow_exceptions=*/true, /*ignore_comments=*/true);
-  } catch (const Json::exception& error) {
-    throw ServiceError(kBadRequest, "{}", error.what());
-  }
-  check_object_keys(document, "the file", {"codecs"});
-  for (const Json& json : get_codec_list(document, "codecs")) {
-    try {
-      add_entry(json);
-    } catch (const ServiceError& error) {
-      throw ServiceError(kBadRequest, "codec {}: {}", entries_.size() + 1, error.what());
-    }
-  }
-}
-
-void CodecSet::add_entry(const Json& json) {
+PayloadCodec parse_codec(const CodecJson& json) {
   check_object_keys(json, "it", {"blocks", "controllers", "fields", "format", "size"});
   const std::string format = get_codec_text(json, "format");
-  Entry entry{.codec = {.is_cayenne_lpp = format == "cayenne_lpp"}};
-  PayloadCodec& codec = entry.codec;
+  PayloadCodec codec{.is_cayenne_lpp = format == "cayenne_lpp"};
   if (!codec.is_cayenne_lpp && (!format.empty() || !json.contains("fields")))
     throw ServiceError(kBadRequest,
                        "it needs either the format \"cayenne_lpp\", or fields and no format");
-  if (json.contains("size"))
-    codec.size = convert_codec_integer(json.at("size"), "size", kMaxPayloadBytes);
-  for (const Json& id : get_codec_list(json, "controllers"))
-    entry.controllers.insert(
-        static_cast<NodeId>(convert_codec_integer(id, "a controller", kMaxNodeId)));
-  for (const Json& block : get_codec_list(json, "blocks")) {
-    if (!block.is_string()) throw ServiceError(kBadRequest, "blocks must be a list of names");
-    entry.folded_blocks.insert(fold_block_name(block.get<std::string>()));
-  }
-  for (const Json& field_json : get_codec_list(json, "fields")) {
+  if (get_codec_list(json, "fields").size() > kMaxCodecFieldCount)
+    throw ServiceError(kBadRequest, "it has over {} fields", kMaxCodecFieldCount);
+  std::size_t min_size = codec.is_cayenne_lpp ? kMinLppBytes : 0;
+  for (const CodecJson& field_json : get_codec_list(json, "fields")) {
     CodecField field = parse_codec_field(field_json, codec.is_cayenne_lpp);
     if (std::ranges::count(codec.fields, field.name, &CodecField::name) > 0)
       throw ServiceError(kBadRequest, "two fields have the name {:?}", field.name);
-    const auto column =
-        std::ranges::find(columns_, field.name, &std::pair<std::string, std::string>::first);
-    if (column == columns_.end()) {
-      columns_.emplace_back(field.name, field.unit);
-    } else if (column->second != field.unit) {
-      throw ServiceError(kBadRequest, "{} has another unit in an earlier codec; rename one",
-                         field.name);
-    }
+    min_size = std::max(min_size, field.offset + field.type.size);
     codec.fields.push_back(std::move(field));
   }
-  entries_.push_back(std::move(entry));
+  if (json.contains("size"))
+    codec.size = convert_codec_integer(json.at("size"), "size", kMaxPayloadBytes);
+  if (codec.size.value_or(min_size) < min_size)
+    throw ServiceError(kBadRequest, "size is {}, but it needs {} bytes", *codec.size, min_size);
+  return codec;
 }
 
-const PayloadCodec* CodecSet::find_codec(NodeId controller, const SiteIndex& sites) const {
-  std::optional<std::wstring> block;
-  for (const Entry& entry : entries_) {
-    if (entry.controllers.contains(controller) ||
-        (entry.controllers.empty() && entry.folded_blocks.empty()))
-      return &entry.codec;
-    const Site* site = entry.folded_blocks.empty() ? nullptr : sites.find_site(controller);
-    if (site == nullptr) continue;
-    if (!block) block = fold_block_name(site->block);
-    if (entry.folded_blocks.contains(*block)) return &entry.codec;
+CodecJson parse_codec_document(std::string_view text) {
+  if (text.find('\0') != std::string_view::npos)
+    throw ServiceError(kBadRequest, "the file has a NUL byte, as UTF-16 does; save it as UTF-8");
+  try {
+    // With a callback, the parser's time is quadratic in the objects of a list.
+    return CodecJson::parse(text, nullptr, /*allow_exceptions=*/true, /*ignore_comments=*/true);
+  } catch (const CodecJson::exception& error) {
+    // The message starts with the library's id, and quotes a token of any length.
+    const std::string_view message = error.what();
+    throw ServiceError(kBadRequest, "the file is not JSON in UTF-8: {:.300}",
+                       message.substr(message.find(' ') + 1));
   }
-  return nullptr;
 }
 
-void CodecSet::add_values(const InboxMessage& message, const SiteIndex& sites,
-                          Json& reading) const {
-  const PayloadCodec* codec = find_codec(message.source, sites);
-  if (codec == nullptr) return;
-  const DecodedPayload decoded = codec->decode_payload(message.payload);
+}  // namespace
+
+/// Finds blocks as a valve command does, in a time that does not depend on the number of sites.
+class CodecSet::BlockResolver {
+ public:
+  explicit BlockResolver(const SiteIndex& sites) : sites_(sites) {}
+
+  /// Returns the devices of the block `name` that no earlier call has returned.
+  std::vector<NodeId> take_devices(const std::string& name) {
+    if (names_.empty()) build_index();
+    if (!names_.insert(name).second) return {};
+    if (names_.size() > kMaxCodecBlockCount)
+      throw ServiceError(kBadRequest, "the file names over {} blocks", kMaxCodecBlockCount);
+    const auto samples = client::select_group_sites(name, samples_[fold_lookup_name(name)]);
+    // All sites give the better message.
+    if (!samples) {
+      throw ServiceError(kBadRequest, "{}",
+                         client::select_group_sites(name, sites_.get_sites()).error().message);
+    }
+    std::vector<NodeId> ids;
+    for (const Site* sample : *samples)
+      std::ranges::copy(std::exchange(devices_[sample->block], {}), std::back_inserter(ids));
+    return ids;
+  }
+
+ private:
+  void build_index() {
+    for (const Site& site : sites_.get_sites()) {
+      if (site.role != Role::kController) continue;
+      const auto [entry, is_new] = devices_.try_emplace(site.block);
+      if (is_new) samples_[fold_lookup_name(site.block)].push_back(site);
+      entry->second.push_back(site.id);
+      std::ranges::copy(site.replaced_ids, std::back_inserter(entry->second));
+    }
+  }
+
+  const SiteIndex& sites_;
+  std::set<std::string> names_;
+  /// By the block's spelling in the site list.
+  std::unordered_map<std::string, std::vector<NodeId>> devices_;
+  /// One site of each spelling, by fold_lookup_name().
+  std::unordered_map<std::wstring, std::vector<Site>> samples_;
+};
+
+CodecSet::CodecSet(std::string_view text, const SiteIndex& sites) {
+  const CodecJson document = parse_codec_document(text);
+  check_object_keys(document, "the file", {"codecs"});
+  BlockResolver blocks(sites);
+  for (std::size_t number = 1; const CodecJson& json : get_codec_list(document, "codecs")) {
+    try {
+      add_codec(parse_codec(json));
+      select_controllers(json, sites, blocks);
+    } catch (const ServiceError& error) {
+      throw ServiceError(kBadRequest, "codec {}: {}", number, error.what());
+    }
+    ++number;
+  }
+  check_lpp_units();
+}
+
+void CodecSet::add_codec(PayloadCodec codec) {
+  for (const CodecField& field : codec.fields) {
+    const auto [entry, is_new] = units_.try_emplace(field.name, field.unit);
+    if (is_new) columns_.emplace_back(field.name, field.unit);
+    if (entry->second == field.unit) continue;
+    throw ServiceError(kBadRequest,
+                       "{} has the unit {:?}, but {:?} in an earlier codec; rename one", field.name,
+                       field.unit, entry->second);
+  }
+  codecs_.push_back(std::move(codec));
+}
+
+void CodecSet::select_controllers(const CodecJson& json, const SiteIndex& sites,
+                                  BlockResolver& blocks) {
+  std::vector<NodeId> ids;
+  for (const CodecJson& value : get_codec_list(json, "controllers")) {
+    const auto id = static_cast<NodeId>(convert_codec_integer(value, "a controller", kMaxNodeId));
+    // A controller that the site list lacks can send readings too.
+    if (const Site* site = sites.find_site(id);
+        id == kNoNode || (site != nullptr && site->role != Role::kController))
+      throw ServiceError(kBadRequest, "{} is not a controller", id);
+    ids.push_back(id);
+  }
+  const bool has_sites = !sites.get_sites().empty();
+  for (const CodecJson& block : get_codec_list(json, "blocks")) {
+    if (!block.is_string() || block.get<std::string>().size() > kMaxCodecBlockBytes) {
+      throw ServiceError(kBadRequest, "blocks must be a list of names of at most {} bytes",
+                         kMaxCodecBlockBytes);
+    }
+    if (has_sites) std::ranges::copy(blocks.take_devices(block), std::back_inserter(ids));
+  }
+  if (has_unresolved_blocks_) return;  // Any other controller may be in an earlier codec's block.
+  if (default_index_) {
+    throw ServiceError(kBadRequest, "it is never used, because codec {} selects all controllers",
+                       *default_index_ + 1);
+  }
+  const std::size_t selected_count = codec_indexes_.size();
+  for (const NodeId id : ids) codec_indexes_.try_emplace(id, codecs_.size() - 1);
+  if (json.contains("blocks") && !has_sites) {
+    has_unresolved_blocks_ = true;
+    default_index_ = codecs_.size();
+    codecs_.push_back({.error = "without a site list, the controller's block is unknown"});
+  } else if (!json.contains("blocks") && !json.contains("controllers")) {
+    default_index_ = codecs_.size() - 1;
+  } else if (codec_indexes_.size() == selected_count) {
+    throw ServiceError(kBadRequest,
+                       "it is never used, because earlier codecs select all of its controllers");
+  }
+}
+
+void CodecSet::check_lpp_units() const {
+  std::size_t lpp_codec_count = 0;
+  std::map<std::string, std::size_t> rename_counts;
+  for (const PayloadCodec& codec : codecs_) {
+    lpp_codec_count += codec.is_cayenne_lpp ? 1 : 0;
+    std::set<std::string> names;
+    for (const CodecField& field : codec.fields) names.insert(field.lpp_name);
+    for (const std::string& name : names) ++rename_counts[name];
+  }
+  for (const auto& [name, unit] : columns_) {
+    if (rename_counts[name] >= lpp_codec_count || find_lpp_unit(name).value_or(unit) == unit)
+      continue;
+    throw ServiceError(kBadRequest,
+                       "{} is also the name of a Cayenne LPP value with another unit; rename it",
+                       name);
+  }
+}
+
+const PayloadCodec* CodecSet::find_codec(NodeId controller) const {
+  const auto entry = codec_indexes_.find(controller);
+  if (entry != codec_indexes_.end()) return &codecs_[entry->second];
+  return default_index_ ? &codecs_[*default_index_] : nullptr;
+}
+
+DecodedPayload CodecSet::decode_message(const InboxMessage& message) const {
+  const PayloadCodec* codec = find_codec(message.source);
+  return codec ? codec->decode_payload(message.payload) : DecodedPayload{};
+}
+
+void CodecSet::add_values(const InboxMessage& message, Json& reading) const {
+  if (find_codec(message.source) == nullptr) return;
+  const DecodedPayload decoded = decode_message(message);
   Json values = Json::object();
   for (const auto& [name, value, unit] : decoded.values)
     values[name] = {{"value", value}, {"unit", unit}};
@@ -167,21 +294,50 @@ void CodecSet::add_values(const InboxMessage& message, const SiteIndex& sites,
 }
 
 CodecCache::Snapshot CodecCache::get_snapshot() {
-  const std::scoped_lock lock(mutex_);
   std::error_code error;
-  if (std::filesystem::symlink_status(path_, error).type() ==
-      std::filesystem::file_type::not_found) {
-    if (std::exchange(text_, std::nullopt) || snapshot_.error) snapshot_ = {};
+  const bool is_absent =
+      std::filesystem::symlink_status(path_, error).type() == std::filesystem::file_type::not_found;
+  const std::shared_ptr<const SiteIndex> sites = is_absent ? nullptr : get_sites_();
+  const std::scoped_lock lock(mutex_);
+  const bool has_new_sites = std::exchange(sites_, sites) != sites;
+  if (is_absent) {
+    text_ = valid_text_ = std::nullopt;
+    if (has_new_sites) snapshot_ = {};
     return snapshot_;
   }
   try {
     const std::optional<std::string> previous_text = std::exchange(text_, std::nullopt);
+    // Opening a FIFO would block.
+    if (std::filesystem::is_other(path_, error))
+      throw ServiceError(kBadRequest, "it is not a regular file");
     text_ = unwrap_result(read_file(path_, kMaxCodecFileBytes));
-    if (text_ != previous_text) snapshot_ = {std::make_shared<CodecSet>(*text_)};
+    if (text_ == previous_text && !has_new_sites) return snapshot_;
+    snapshot_ = {std::make_shared<CodecSet>(*text_, *sites_)};
+    valid_text_ = text_;
   } catch (const ServiceError& exception) {
     snapshot_.error = fmt::format("cannot use {}: {}", path_.native(), exception.what());
+    if (has_new_sites) resolve_valid_text();
   }
   return snapshot_;
+}
+
+void CodecCache::resolve_valid_text() {
+  if (!valid_text_ || valid_text_ == text_) return;
+  try {
+    snapshot_.codecs = std::make_shared<CodecSet>(*valid_text_, *sites_);
+  } catch (const ServiceError&) {
+    // The controllers keep their codecs, and the snapshot has an error already.
+  }
+}
+
+Result<std::shared_ptr<const CodecSet>> load_codec_file(const std::filesystem::path& path,
+                                                        const SiteIndex& sites) {
+  try {
+    return std::make_shared<const CodecSet>(unwrap_result(read_file(path, kMaxCodecFileBytes)),
+                                            sites);
+  } catch (const ServiceError& error) {
+    return make_input_error("cannot use {}: {}", path.native(), error.what());
+  }
 }
 
 }  // namespace fieldmesh::station

@@ -7,37 +7,58 @@
 
 namespace fieldmesh::station {
 
+/// The name and the unit of a declared field.
+using CodecColumn = std::pair<std::string, std::string>;
+
 class CodecSet {
  public:
   CodecSet() = default;
-  /// Throws ServiceError on bad input.
-  explicit CodecSet(std::string_view text);
+  /// Resolves the blocks in `sites`. Throws ServiceError on bad input, and for a codec or field
+  /// that can never match. Its time is linear in the size of `text`.
+  CodecSet(std::string_view text, const SiteIndex& sites);
 
-  bool is_empty() const { return entries_.empty(); }
-  /// The names of the declared fields, each once, with their units.
-  const std::vector<std::pair<std::string, std::string>>& get_columns() const { return columns_; }
+  bool is_empty() const { return codecs_.empty(); }
+  /// True if a codec has blocks, but the site list is empty.
+  bool has_unresolved_blocks() const { return has_unresolved_blocks_; }
+  /// Each name is there once.
+  const std::vector<CodecColumn>& get_columns() const { return columns_; }
   /// Returns the first codec that selects `controller`, or null.
-  const PayloadCodec* find_codec(NodeId controller, const SiteIndex& sites) const;
+  const PayloadCodec* find_codec(NodeId controller) const;
+  /// Without a codec, the result has neither values nor an error.
+  DecodedPayload decode_message(const InboxMessage& message) const;
   /// Sets `values` and `decode_error` of `reading`, if a codec selects the source of `message`.
-  void add_values(const InboxMessage& message, const SiteIndex& sites, Json& reading) const;
+  void add_values(const InboxMessage& message, Json& reading) const;
 
  private:
-  struct Entry {
-    PayloadCodec codec;
-    /// If both are empty, it selects every controller.
-    std::set<NodeId> controllers;
-    std::set<std::wstring> folded_blocks;
-  };
+  class BlockResolver;
 
-  void add_entry(const Json& json);
+  void add_codec(PayloadCodec codec);
+  /// Gives the last codec the controllers that `json` selects and no earlier one has.
+  void select_controllers(const nlohmann::json& json, const SiteIndex& sites,
+                          BlockResolver& blocks);
+  /// A declared name may also be that of a Cayenne LPP value that no field renames.
+  void check_lpp_units() const;
 
-  std::vector<Entry> entries_;
-  std::vector<std::pair<std::string, std::string>> columns_;
+  std::vector<PayloadCodec> codecs_;
+  /// Both are indexes of `codecs_`.
+  std::unordered_map<NodeId, std::size_t> codec_indexes_;
+  std::optional<std::size_t> default_index_;
+  bool has_unresolved_blocks_ = false;
+  std::vector<CodecColumn> columns_;
+  /// By name.
+  std::map<std::string, std::string> units_;
 };
 
-/// A codec file, which is parsed again whenever it changes. It need not exist. Thread-safe.
+/// Unlike CodecCache, it also reads a pipe.
+[[nodiscard]] Result<std::shared_ptr<const CodecSet>> load_codec_file(
+    const std::filesystem::path& path, const SiteIndex& sites);
+
+/// A codec file, which is parsed again whenever it or the site list changes. It need not exist.
+/// Thread-safe.
 class CodecCache {
  public:
+  using SiteSource = std::function<std::shared_ptr<const SiteIndex>()>;
+
   struct Snapshot {
     /// The last valid contents.
     std::shared_ptr<const CodecSet> codecs = std::make_shared<CodecSet>();
@@ -45,14 +66,21 @@ class CodecCache {
     std::optional<std::string> error;
   };
 
-  explicit CodecCache(std::filesystem::path path) : path_(std::move(path)) {}
+  CodecCache(std::filesystem::path path, SiteSource get_sites)
+      : path_(std::move(path)), get_sites_(std::move(get_sites)) {}
 
   Snapshot get_snapshot();
 
  private:
+  /// Keeps the previous result if the last valid text does not fit `sites_`.
+  void resolve_valid_text();
+
   std::filesystem::path path_;
+  SiteSource get_sites_;
   std::mutex mutex_;
+  std::shared_ptr<const SiteIndex> sites_;
   std::optional<std::string> text_;
+  std::optional<std::string> valid_text_;
   Snapshot snapshot_;
 };
 

@@ -5,9 +5,23 @@
 
 namespace fieldmesh::station {
 
-std::string format_csv_header(const CodecSet& codecs);
-std::string format_csv_rows(const std::vector<StoredMessage>& readings, const SiteIndex& sites,
-                            const CodecSet& codecs);
+/// The CSV text of readings, with a column for each name and unit that some codec declares.
+class CsvFormat {
+ public:
+  explicit CsvFormat(const std::vector<std::shared_ptr<const CodecSet>>& codec_sets);
+
+  std::string format_header() const;
+  /// `codecs` is one of the constructor's.
+  void append_row(const StoredMessage& reading, const SiteIndex& sites, const CodecSet& codecs,
+                  std::string& rows) const;
+
+ private:
+  void append_value_cells(const DecodedPayload& decoded, std::string& rows) const;
+
+  bool has_codecs_ = false;
+  std::vector<CodecColumn> columns_;
+  std::map<CodecColumn, std::size_t> column_indexes_;
+};
 
 /// Converts the readings of a ReadingScan to CSV.
 class CsvExport {
@@ -27,6 +41,7 @@ class CsvExport {
   Database database_;
   std::shared_ptr<const SiteIndex> sites_;
   std::shared_ptr<const CodecSet> codecs_;
+  CsvFormat format_{{codecs_}};
   ReadingScan scan_;
   bool is_header_due_ = true;
 };

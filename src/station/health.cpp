@@ -331,7 +331,8 @@ std::vector<Alarm> evaluate_conditions(const Health& health) {
       {"disk_low", "warning", of_space, check_available_space(health)},
       {"database_reader_stalled", "warning", of_space, check_write_ahead_log(health)},
       {"site_list_unusable", "warning", Evidence::kComplete, check_site_list(health)},
-      {"codecs_unusable", "warning", Evidence::kComplete, health.codec_error},
+      {"codecs_unusable", "warning",
+       rate_evidence(true, !health.codecs.codecs->has_unresolved_blocks()), health.codecs.error},
       {"controllers_unlisted", "warning",
        rate_evidence(has_table && health.unlisted_ids,
                      has_sites && has_all_rows &&
@@ -367,7 +368,7 @@ Health collect_health(StationContext& station) {
                 .sites = station.sites.get_snapshot(),
                 .bridge = station.bridge_status.get_value(),
                 .retention_error = station.retention_error.get_value(),
-                .codec_error = station.codecs.get_snapshot().error,
+                .codecs = station.codecs.get_snapshot(),
                 .programs = station.program_alarms.get_value(),
                 .backup = station.backup_status.get_value(),
                 .alarm_command_error = station.alarm_command_error.get_value(),

@@ -36,7 +36,7 @@ struct Health {
   std::optional<std::uintmax_t> available_bytes;
   std::optional<BridgeStatus> bridge;
   std::optional<std::string> retention_error;
-  std::optional<std::string> codec_error;
+  CodecCache::Snapshot codecs;
   ProgramAlarms programs;
   BackupStatus backup;
   std::optional<std::string> alarm_command_error;

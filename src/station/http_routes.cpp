@@ -229,7 +229,7 @@ HttpResponse serve_readings(StationContext& station, const HttpRequest& request)
   for (const StoredMessage& reading : readings) {
     if (page.size() == page_size) break;
     page.push_back(encode_reading(reading, *sites));
-    codecs->add_values(reading.message, *sites, page.back());
+    codecs->add_values(reading.message, page.back());
   }
   return make_json_response(
       {{"readings", std::move(page)},

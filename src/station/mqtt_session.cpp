@@ -318,7 +318,7 @@ std::optional<MqttMessage> MqttSession::encode_event(const Database& database,
     const char* event = message.kind == MessageKind::kUnordered ? "unordered" : "up";
     if (message.kind == MessageKind::kStandby) event = "standby";
     Json reading = encode_reading(stored, sites);
-    codecs.add_values(message, sites, reading);
+    codecs.add_values(message, reading);
     return make_event(device, event, reading);
   }
   const auto report = parse_valve_report(message.payload);

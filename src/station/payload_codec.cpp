@@ -52,12 +52,34 @@ constexpr auto kLppComponents = std::to_array<LppComponent>({
     {136, "altitude", kS24, 0.01, "m"},
 });
 
-/// Makes 313 x 0.1 the 31.3 that a person expects.
-double round_to_digits(double value, int digit_count) {
+/// A double has over 15, of which the few operations on a value may spoil the last.
+constexpr int kValueDigitCount = 14;
+
+int get_decimal_exponent(double value) {
+  return static_cast<int>(std::floor(std::log10(std::abs(value))));
+}
+
+/// Returns `product` + `addend` without the noise of binary arithmetic, which is relative to the
+/// larger operand: 313 x 0.1 is 31.3, and 27315 x 0.01 - 273.15 is 0.
+double add_and_round(double product, double addend) {
+  double value = product + addend;
+  if (value == 0) return 0;
+  if (!std::isfinite(value)) return value;
+  const int digit_count = kValueDigitCount + get_decimal_exponent(value) -
+                          get_decimal_exponent(std::max(std::abs(product), std::abs(addend)));
+  if (digit_count < 1) return 0;
   std::array<char, 32> text{};
   const char* end =
       std::to_chars(text.begin(), text.end(), value, std::chars_format::general, digit_count).ptr;
   std::from_chars(text.begin(), end, value);
+  return value;
+}
+
+/// Returns the shortest decimal number that identifies `number`: 31.3, not 31.299999237.
+double widen_float(float number) {
+  std::array<char, 32> text{};
+  double value = number;
+  std::from_chars(text.begin(), std::to_chars(text.begin(), text.end(), number).ptr, value);
   return value;
 }
 
@@ -67,14 +89,14 @@ double read_number(ByteView bytes, NumberType type) {
   for (std::size_t index = 0; index < type.size; ++index)
     bits = bits << 8 | bytes[type.is_big_endian ? index : type.size - 1 - index];
   if (type.kind == NumberType::Kind::kFloat)
-    return round_to_digits(std::bit_cast<float>(static_cast<std::uint32_t>(bits)), 7);
+    return widen_float(std::bit_cast<float>(static_cast<std::uint32_t>(bits)));
   const double range = std::ldexp(1, static_cast<int>(8 * type.size));
   const auto value = static_cast<double>(bits);
   return type.kind == NumberType::Kind::kSigned && value >= range / 2 ? value - range : value;
 }
 
 DecodedValue convert_field_value(const CodecField& field, double value) {
-  return {field.name, value * field.scale + field.addend, field.unit};
+  return {field.name, add_and_round(value * field.scale, field.addend), field.unit};
 }
 
 DecodedPayload decode_fields(ByteView payload, const std::vector<CodecField>& fields) {
@@ -104,19 +126,22 @@ DecodedPayload decode_cayenne_lpp(ByteView payload, const std::vector<CodecField
                   fmt::format("byte {} is the unknown Cayenne LPP type {}", offset + 1, type_code)};
     offset += 2;
     for (const LppComponent& component : components) {
-      DecodedValue value{fmt::format("{}_{}", component.name, channel), 0, component.unit};
+      std::string name = fmt::format("{}_{}", component.name, channel);
       if (payload.size() - offset < component.type.size)
-        return {.error = fmt::format("the payload ends within {}", value.name)};
-      value.value = read_number(payload.subspan(offset), component.type) * component.scale;
+        return {.error = fmt::format("the payload ends within {}", name)};
+      const double value = read_number(payload.subspan(offset), component.type) * component.scale;
       offset += component.type.size;
-      if (const auto field = std::ranges::find(fields, value.name, &CodecField::lpp_name);
-          field != fields.end()) {
-        value = convert_field_value(*field, value.value);
-        if (value.unit.empty()) value.unit = component.unit;
+      const std::size_t first_index = decoded.values.size();
+      for (const CodecField& field : fields) {
+        if (field.lpp_name == name) decoded.values.push_back(convert_field_value(field, value));
       }
-      if (std::ranges::count(decoded.values, value.name, &DecodedValue::name) > 0)
-        return {.error = fmt::format("the payload has {} twice", value.name)};
-      decoded.values.push_back(std::move(value));
+      if (decoded.values.size() == first_index)
+        decoded.values.push_back({std::move(name), add_and_round(value, 0), component.unit});
+      for (const DecodedValue& added : std::span(decoded.values).subspan(first_index)) {
+        if (std::ranges::count(std::span(decoded.values).first(first_index), added.name,
+                               &DecodedValue::name) > 0)
+          return {.error = fmt::format("the payload has {} twice", added.name)};
+      }
     }
   }
   return decoded;
@@ -125,16 +150,26 @@ DecodedPayload decode_cayenne_lpp(ByteView payload, const std::vector<CodecField
 }  // namespace
 
 DecodedPayload PayloadCodec::decode_payload(ByteView payload) const {
+  if (!error.empty()) return {.error = error};
   if (size && payload.size() != *size)
     return {.error = fmt::format("the payload has {} bytes, expected {}", payload.size(), *size)};
   DecodedPayload decoded =
       is_cayenne_lpp ? decode_cayenne_lpp(payload, fields) : decode_fields(payload, fields);
-  for (DecodedValue& value : decoded.values) {
+  for (const DecodedValue& value : decoded.values) {
     if (!std::isfinite(value.value))
       return {.error = fmt::format("{} is not a finite number", value.name)};
-    value.value = round_to_digits(value.value, 12);
   }
   return decoded;
+}
+
+std::optional<std::string_view> find_lpp_unit(std::string_view name) {
+  const std::string_view suffix = name.substr(name.rfind('_') + 1);
+  std::uint8_t channel = 0;
+  if (std::from_chars(suffix.begin(), suffix.end(), channel).ec != std::errc{}) return std::nullopt;
+  for (const LppComponent& component : kLppComponents) {
+    if (name == fmt::format("{}_{}", component.name, channel)) return component.unit;
+  }
+  return std::nullopt;
 }
 
 }  // namespace fieldmesh::station

@@ -45,8 +45,14 @@ struct PayloadCodec {
   /// If set, a payload must have exactly this size.
   std::optional<std::size_t> size;
   std::vector<CodecField> fields;
+  /// If not empty, it decodes no payload, for this reason.
+  std::string error;
 
   DecodedPayload decode_payload(ByteView payload) const;
 };
+
+/// Returns the unit of the Cayenne LPP value `name`, such as "humidity_1", or nullopt if no payload
+/// can have that value.
+std::optional<std::string_view> find_lpp_unit(std::string_view name);
 
 }  // namespace fieldmesh::station

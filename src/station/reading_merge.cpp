@@ -176,6 +176,7 @@ std::vector<StoredMessage> ReadingMerge::read_batch() {
                  [sorted_copies_->get_integer<InboxCursor>(1)] = index;
   }
   remaining_count_ -= batch.size();
+  database_indexes_.resize(batch.size());
 
   for (const auto& [database_index, indexes] : batch_indexes) {
     const Database& database = databases_[database_index];
@@ -185,7 +186,9 @@ std::vector<StoredMessage> ReadingMerge::read_batch() {
     if (readings.size() != cursors.size()) throw_pruned_during_export();
     for (StoredMessage& reading : readings) {
       bound_send_time(database, sites_, reading);
-      batch[indexes.at(reading.message.cursor)] = reading;
+      const std::size_t index = indexes.at(reading.message.cursor);
+      batch[index] = reading;
+      database_indexes_[index] = database_index;
     }
   }
   return batch;

@@ -24,6 +24,10 @@ class ReadingMerge {
   /// As in ReadingScan.
   std::vector<StoredMessage> read_batch();
   std::uint64_t get_remaining_cursor_count() const { return remaining_count_; }
+  /// Returns the index of the database that has the reading at `batch_index` of the last batch.
+  std::size_t get_database_index(std::size_t batch_index) const {
+    return database_indexes_.at(batch_index);
+  }
 
  private:
   /// Returns a time before which none of the inserted readings was sent, except for those of
@@ -48,6 +52,7 @@ class ReadingMerge {
   std::set<NodeId> undated_sources_;
   std::optional<Query> sorted_copies_;
   std::uint64_t remaining_count_ = 0;
+  std::vector<std::size_t> database_indexes_;
 };
 
 }  // namespace fieldmesh::station

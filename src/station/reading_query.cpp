@@ -130,6 +130,15 @@ void check_resume_cursor(const Database& database, const ReadingQuery& query) {
                      to_underlying(to_reading_cursor(database, last_pruned)));
 }
 
+bool select_reading(const Database& database, const SiteIndex& sites, const ReadingQuery& query,
+                    StoredMessage& stored) {
+  const MessageKind kind = stored.message.kind;
+  if (kind == MessageKind::kValve || (kind == MessageKind::kStandby && !query.includes_standby))
+    return false;
+  bound_send_time(database, sites, stored);
+  return !query.site || find_installation(stored, sites).key == query.site->key;
+}
+
 std::vector<StoredMessage> query_readings(const Database& database, const SiteIndex& sites,
                                           ReadingQuery query) {
   std::vector<StoredMessage> readings;
@@ -138,10 +147,7 @@ std::vector<StoredMessage> query_readings(const Database& database, const SiteIn
   while (true) {
     std::vector<StoredMessage> messages = query_inbox(database, query.filter);
     for (StoredMessage& stored : messages) {
-      if (stored.message.kind == MessageKind::kStandby && !query.includes_standby) continue;
-      bound_send_time(database, sites, stored);
-      if (query.site && find_installation(stored, sites).key != query.site->key) continue;
-      if (stored.message.kind != MessageKind::kValve) readings.push_back(stored);
+      if (select_reading(database, sites, query, stored)) readings.push_back(stored);
       if (readings.size() == max_reading_count) return readings;
     }
     if (messages.size() < query.filter.max_count) return readings;

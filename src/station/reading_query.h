@@ -36,6 +36,10 @@ ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIn
 /// pruned. Call it after query_readings(), because pruning may run concurrently.
 void check_resume_cursor(const Database& database, const ReadingQuery& query);
 
+/// True if `stored` is a reading of the kinds and the site of `query`. Calls bound_send_time().
+bool select_reading(const Database& database, const SiteIndex& sites, const ReadingQuery& query,
+                    StoredMessage& stored);
+
 /// Skips valve reports. Returns fewer than `max_count` readings only if no more match.
 std::vector<StoredMessage> query_readings(const Database& database, const SiteIndex& sites,
                                           ReadingQuery query);

@@ -65,7 +65,7 @@ struct StationContext {
 
   const PumpDirectory directory;
   SiteListCache sites;
-  CodecCache codecs{directory.get_codec_path()};
+  CodecCache codecs{directory.get_codec_path(), [this] { return sites.get_snapshot().index; }};
   CommandExecutor commands{directory, sites};
   CommandDispatcher http_commands{commands};
   ClockMonitor clock;

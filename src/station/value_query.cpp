@@ -1,42 +1,30 @@
 #include "station/value_query.h"
 
+#include "pump/reading_range.h"
+#include "station/series_sampler.h"
+
 namespace fieldmesh::station {
 namespace {
 
-/// About one for each pixel of a chart.
-constexpr std::size_t kMaxSampleCount = 1000;
 constexpr std::chrono::days kDefaultSeriesPeriod{7};
-/// A reading that has waited in its controller's outbox is received after the period of its time.
-constexpr std::chrono::days kMaxDeliveryLag{1};
 
-/// Appends up to kMaxSampleCount evenly spaced cursors, with the first and the last, of the
-/// messages that `source` may have delivered in `received`. Returns true if it has omitted any.
-bool append_sample_cursors(const Database& database, NodeId source, TimeRange received,
-                           std::vector<InboxCursor>& samples) {
-  Query bounds = database.start_query(
-      "SELECT first, coalesce((SELECT min(first_cursor) FROM inbox_minutes WHERE first_cursor > "
-      "last), ?) "
-      "FROM (SELECT min(first_cursor) AS first, max(first_cursor) AS last FROM inbox_minutes "
-      "WHERE minute_ms >= ? AND minute_ms < ?) WHERE first IS NOT NULL",
-      INT64_MAX, WallTime(std::chrono::floor<std::chrono::minutes>(received.begin)), received.end);
-  if (!bounds.fetch_row()) return false;
-  std::vector<InboxCursor> cursors;
-  // The index alone answers this.
-  for (Query row = database.start_query("SELECT cursor FROM inbox WHERE source = ? AND cursor >= ? "
-                                        "AND cursor < ? ORDER BY cursor",
-                                        source, bounds.get_integer<InboxCursor>(0),
-                                        bounds.get_integer<InboxCursor>(1));
+/// Returns 0 if `source` has no ordered reading of this pump's own.
+InboxCursor find_latest_cursor(const Database& database, NodeId source) {
+  const auto is_other_pumps = [&] {
+    return !database.query_integer<bool>("SELECT 1 FROM ranges WHERE source = ? AND state = ?",
+                                         source, RangeState::kStored);
+  };
+  bool has_standby_copy = false;
+  for (Query row = database.start_query(
+           "SELECT cursor, kind FROM inbox WHERE source = ? ORDER BY cursor DESC", source);
        row.fetch_row();) {
-    cursors.push_back(row.get_integer<InboxCursor>(0));
+    const auto kind = row.get_integer<MessageKind>(1);
+    if (kind == MessageKind::kValve || kind == MessageKind::kUnordered) continue;
+    if (kind != MessageKind::kStandby) return row.get_integer<InboxCursor>(0);
+    // A failover leaves thousands of copies for each controller.
+    if (!std::exchange(has_standby_copy, true) && is_other_pumps()) break;
   }
-  const std::size_t count = std::min(cursors.size(), kMaxSampleCount);
-  for (std::size_t index = 0; index < count; ++index)
-    samples.push_back(cursors[count == 1 ? 0 : index * (cursors.size() - 1) / (count - 1)]);
-  return count < cursors.size();
-}
-
-WallTime get_reading_time(const StoredMessage& reading) {
-  return to_wall_time(reading.message.sent_at).value_or(reading.received_at);
+  return {};
 }
 
 }  // namespace
@@ -48,10 +36,7 @@ Json query_latest_readings(const Database& database, const SiteIndex& sites,
   for (auto source = database.query_integer<NodeId>(kNextSource, kNoNode); source != kNoNode;
        source = database.query_integer<NodeId>(kNextSource, source)) {
     if (const Site* site = sites.find_site(source); site != nullptr && site->id != source) continue;
-    cursors.push_back(
-        database.query_integer<InboxCursor>("SELECT cursor FROM inbox WHERE source = ? AND kind "
-                                            "NOT IN (?, ?) ORDER BY cursor DESC LIMIT 1",
-                                            source, MessageKind::kValve, MessageKind::kUnordered));
+    cursors.push_back(find_latest_cursor(database, source));
   }
   std::vector<StoredMessage> messages = load_messages(database, cursors);
   std::map<NodeId, StoredMessage*> by_source;
@@ -60,7 +45,7 @@ Json query_latest_readings(const Database& database, const SiteIndex& sites,
   for (const auto& [source, stored] : by_source) {
     bound_send_time(database, sites, *stored);
     readings.push_back(encode_reading(*stored, sites));
-    codecs.add_values(stored->message, sites, readings.back());
+    codecs.add_values(stored->message, readings.back());
   }
   return {{"readings", std::move(readings)}};
 }
@@ -73,31 +58,21 @@ Json query_series(const Database& database, const SiteIndex& sites, const CodecS
   if (!parameters.contains("to")) times.end = now + 1s;
   if (!parameters.contains("from")) times.begin = times.end - kDefaultSeriesPeriod;
 
-  std::vector<InboxCursor> cursors;
+  std::vector<SeriesSample> samples;
   bool is_sampled = false;
   for (const NodeId device : query.site->devices) {
-    is_sampled |= append_sample_cursors(database, device, times, cursors);
-    append_sample_cursors(database, device, {times.end, times.end + kMaxDeliveryLag}, cursors);
+    DeviceSeries part = sample_series(database, sites, codecs, query, device, times);
+    is_sampled = is_sampled || part.is_sampled;
+    std::ranges::move(part.samples, std::back_inserter(samples));
   }
-  std::vector<StoredMessage> messages = load_messages(database, cursors);
-  std::multimap<WallTime, const InboxMessage*> readings;
-  for (const StoredMessage& stored : messages) {
-    const WallTime time = get_reading_time(stored);
-    if (stored.message.kind != MessageKind::kValve && times.contains_time(time) &&
-        sites.find_installation(stored.message.source, time).key == query.site->key) {
-      readings.emplace(time, &stored.message);
-    }
-  }
+  std::ranges::stable_sort(samples, {}, &SeriesSample::time);
 
   Json series = Json::array();
   Json undecoded_times = Json::array();
   std::map<std::pair<std::string, std::string>, std::size_t> series_indexes;
-  for (const auto& [time, message] : readings) {
-    const PayloadCodec* codec = codecs.find_codec(message->source, sites);
-    const DecodedPayload decoded =
-        codec ? codec->decode_payload(message->payload) : DecodedPayload{};
-    if (decoded.values.empty()) undecoded_times.push_back(client::to_microseconds(time));
-    for (const auto& [name, value, unit] : decoded.values) {
+  for (const auto& [time, values] : samples) {
+    if (values.empty()) undecoded_times.push_back(client::to_microseconds(time));
+    for (const auto& [name, value, unit] : values) {
       const auto [entry, is_new] = series_indexes.try_emplace({name, unit}, series.size());
       if (is_new) series.push_back({{"name", name}, {"unit", unit}, {"points", Json::array()}});
       series[entry->second]["points"].push_back(

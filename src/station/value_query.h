@@ -7,11 +7,11 @@
 namespace fieldmesh::station {
 
 /// Returns the last ordered reading of each controller whose device is not replaced, ordered by id.
+/// Like a series, it omits the copies that this pump has taken as a standby.
 Json query_latest_readings(const Database& database, const SiteIndex& sites,
                            const CodecSet& codecs);
 
-/// `parameters` are `site`, and optionally `from` and `to`. It reads a bounded number of readings,
-/// because a pump's controllers interleave, so that each is on another page of the database.
+/// `parameters` are `site`, and optionally `from` and `to`.
 Json query_series(const Database& database, const SiteIndex& sites, const CodecSet& codecs,
                   const QueryParameters& parameters, WallTime now);
 

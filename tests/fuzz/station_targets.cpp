@@ -25,14 +25,14 @@ auto try_parse_input(auto parse) -> std::optional<decltype(parse())> {
 
 /// The input is a codec file, a zero byte and a payload.
 void run_codec_input(ByteView input) {
+  static const station::SiteIndex kSites({{.id = NodeId{2}, .block = "North"}});
   const std::size_t text_size = std::min(to_string_view(input).find('\0'), input.size());
-  const auto codecs =
-      try_parse_input([&] { return station::CodecSet(to_string_view(input.first(text_size))); });
+  const auto codecs = try_parse_input(
+      [&] { return station::CodecSet(to_string_view(input.first(text_size)), kSites); });
   if (!codecs) return;
   const ByteView payload = input.subspan(std::min(text_size + 1, input.size()));
-  static const station::SiteIndex kSites({{.id = NodeId{2}, .block = "North"}});
   for (const NodeId id : {NodeId{2}, NodeId{3}, NodeId{4}}) {
-    const station::PayloadCodec* codec = codecs->find_codec(id, kSites);
+    const station::PayloadCodec* codec = codecs->find_codec(id);
     if (codec == nullptr) continue;
     const station::DecodedPayload decoded = codec->decode_payload(payload);
     check_property(decoded.error.empty() || decoded.values.empty(), "an error has values");

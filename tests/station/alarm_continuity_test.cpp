@@ -77,7 +77,7 @@ Health make_bad_health() {
   health.bridge = BridgeStatus{};
   health.backup.is_on_same_disk = true;
   health.storage_error = health.sites.error = health.clock_fault = health.retention_error =
-      health.codec_error = health.programs.failure = health.programs.incomplete_run =
+      health.codecs.error = health.programs.failure = health.programs.incomplete_run =
           health.backup.error = health.alarm_command_error = "invalid UTF-8: \xb0";
   return health;
 }

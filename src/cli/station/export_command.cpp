@@ -3,6 +3,7 @@
 #include "cli/station/station_command.h"
 #include "cli/terminal.h"
 #include "station/csv_export.h"
+#include "station/export_codecs.h"
 #include "station/irrigation_log.h"
 #include "station/reading_merge.h"
 
@@ -18,14 +19,29 @@ struct ExportOptions {
   bool is_irrigation = false;
 };
 
+std::size_t get_directory_index(const ReadingScan& /*scan*/, std::size_t /*batch_index*/) {
+  return 0;
+}
+
+std::size_t get_directory_index(const ReadingMerge& merge, std::size_t batch_index) {
+  return merge.get_database_index(batch_index);
+}
+
 /// `reader` is a ReadingScan or a ReadingMerge.
 template <typename Reader>
-void write_csv(Reader&& reader, const SiteIndex& sites, const CodecSet& codecs) {
+void write_csv(Reader&& reader, const SiteIndex& sites, const ExportCodecs& codecs) {
+  const CsvFormat format(codecs.get_codec_sets());
   const std::uint64_t cursor_count = reader.get_remaining_cursor_count();
   ProgressBar report_progress("Exporting");
-  std::cout << format_csv_header(codecs) << std::flush;
+  std::cout << format.format_header() << std::flush;
   for (std::vector<StoredMessage> batch; std::cout && !(batch = reader.read_batch()).empty();) {
-    std::cout << format_csv_rows(batch, sites, codecs) << std::flush;
+    std::string rows;
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      const CodecSet& row_codecs =
+          codecs.select_codecs(batch[index].message, get_directory_index(reader, index));
+      format.append_row(batch[index], sites, row_codecs, rows);
+    }
+    std::cout << rows << std::flush;
     if (::isatty(STDOUT_FILENO) == 0)
       report_progress(cursor_count - reader.get_remaining_cursor_count(), cursor_count);
   }
@@ -50,16 +66,16 @@ void write_irrigation_csv(const std::vector<PumpDirectory>& directories, const S
   std::cout << std::flush;
 }
 
-std::shared_ptr<const CodecSet> load_codecs(const std::optional<std::string>& option_path,
-                                            const std::vector<PumpDirectory>& directories) {
-  const auto directory = std::ranges::find_if(directories, [](const PumpDirectory& candidate) {
-    return std::filesystem::exists(candidate.get_codec_path());
-  });
-  if (!option_path && directory == directories.end()) return std::make_shared<CodecSet>();
-  const auto [codecs, error] =
-      CodecCache(option_path ? *option_path : directory->get_codec_path().native()).get_snapshot();
-  if (error) throw ServiceError(kBadRequest, "{}", *error);
-  return codecs;
+void warn_of_missing_codecs(const std::vector<PumpDirectory>& directories,
+                            const ExportCodecs& codecs) {
+  const auto& sets = codecs.get_codec_sets();
+  if (std::ranges::all_of(sets, &CodecSet::is_empty)) return;
+  for (std::size_t index = 0; index < sets.size(); ++index) {
+    if (!sets[index]->is_empty()) continue;
+    std::cerr << fmt::format(
+        "warning: {} has no codecs, so its readings have no values; --codecs FILE decodes all\n",
+        directories[index].get_root().native());
+  }
 }
 
 /// Two networks give the same ids to different devices.
@@ -88,7 +104,8 @@ void run_export(const ExportOptions& options, Output& output) {
   const std::shared_ptr<const SiteIndex> sites = load_sites(options.site_list_path, directories);
   if (options.is_irrigation) return write_irrigation_csv(directories, *sites, options.parameters);
 
-  const std::shared_ptr<const CodecSet> codecs = load_codecs(options.codec_path, directories);
+  const ExportCodecs codecs(directories, *sites, options.codec_path);
+  warn_of_missing_codecs(directories, codecs);
   std::vector<Database> databases;
   for (const PumpDirectory& directory : directories) {
     Database& database = databases.emplace_back(directory.open_readings());
@@ -96,8 +113,8 @@ void run_export(const ExportOptions& options, Output& output) {
   }
   ReadingQuery query = parse_reading_query(options.parameters, *sites, databases.front());
   query.includes_standby = is_merge || options.includes_standby;
-  if (!is_merge) return write_csv(ReadingScan(databases.front(), *sites, query), *sites, *codecs);
-  write_csv(ReadingMerge(databases, *sites, query, ProgressBar("Merging")), *sites, *codecs);
+  if (!is_merge) return write_csv(ReadingScan(databases.front(), *sites, query), *sites, codecs);
+  write_csv(ReadingMerge(databases, *sites, query, ProgressBar("Merging")), *sites, codecs);
 }
 
 }  // namespace
@@ -119,7 +136,7 @@ void add_export_command(CLI::App& parent) {
       "Also the readings that this pump has taken as a standby; a merge always has them");
   command
       .add_option("--codecs", options->codec_path,
-                  "Decodes the payloads (default: DIR/codecs.json)")
+                  "Decodes the payloads (default: each pump's DIR/codecs.json)")
       ->type_name("FILE")
       ->check(CLI::ExistingFile.description(""));
   const auto add_parameter =
