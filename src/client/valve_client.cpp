@@ -2,7 +2,6 @@
 
 #include <map>
 #include <sstream>
-#include <unordered_map>
 #include <utility>
 
 #include "client/request.h"
@@ -14,21 +13,8 @@ namespace {
 
 /// Leaves room for a separator and a controller's id.
 constexpr std::size_t kMaxGroupRequestIdBytes = 119;
-constexpr std::size_t kMaxSuggestedBlockCount = 20;
 /// No command has this id, so a status with it lists none.
 constexpr const char* kUnusedMessageId = "0000000000000000-0";
-
-RequestError describe_unknown_block(const std::string& block, const std::vector<Site>& sites) {
-  std::set<std::string> names;
-  for (const Site& site : sites) {
-    if (!site.block.empty() && names.size() < kMaxSuggestedBlockCount) names.insert(site.block);
-  }
-  return {"unknown_block",
-          fmt::format("the site list has no block {:?}; {}", block,
-                      names.empty()
-                          ? "add a block column to the roster, provision it and copy sites.json"
-                          : fmt::format("its blocks include {}", fmt::join(names, ", ")))};
-}
 
 struct RemainingPump {
   std::string site;
@@ -82,29 +68,6 @@ bool contains_pump(const std::vector<Site>& sites, NodeId pump_id) {
     return site.role == Role::kPump &&
            (site.id == pump_id || std::ranges::count(site.replaced_ids, pump_id) > 0);
   });
-}
-
-Reply<std::vector<const Site*>> select_group_sites(const ValveGroup& group,
-                                                   const std::vector<Site>& sites) {
-  const auto search_key = fold_lookup_name(group.value_or(""));
-  std::map<std::wstring, std::vector<const Site*>> blocks;
-  // Folding takes far longer than a lookup, and a block has many sites.
-  std::unordered_map<std::string_view, bool> matches{{"", false}};
-  for (const Site& site : sites) {
-    if (site.role != Role::kController) continue;
-    if (!group) {
-      blocks[{}].push_back(&site);
-      continue;
-    }
-    const auto [match, is_new] = matches.try_emplace(site.block);
-    if (is_new) match->second = fold_lookup_name(site.block) == search_key;
-    if (match->second) blocks[fold_block_name(site.block)].push_back(&site);
-  }
-  if (!group) return blocks[{}];
-  if (blocks.size() == 1) return blocks.begin()->second;
-  if (const auto block = blocks.find(fold_block_name(*group)); block != blocks.end())
-    return block->second;
-  return tl::unexpected(describe_unknown_block(*group, sites));
 }
 
 // The ASCII unit separator keeps these ids apart from those that clients give to single commands.

@@ -9,6 +9,7 @@ target_link_libraries(fuzz_targets PUBLIC fieldmesh::authority fieldmesh::flash 
 if(FIELDMESH_FUZZ)
   # Single files, because their libraries take minutes to build with instrumentation.
   set(extra_sources src/client/protocol_json.cpp src/client/request.cpp
+      src/client/group_selection.cpp
       src/harness/scenario.cpp src/harness/toml_reader.cpp
       src/station/codec_set.cpp src/station/payload_codec.cpp
       src/station/command_parser.cpp src/station/http_message.cpp src/station/service_error.cpp

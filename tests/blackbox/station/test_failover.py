@@ -73,6 +73,8 @@ def test_standby_serves_a_dead_pumps_controllers_until_it_returns(
     assert broker.queues["up"].empty()
     assert (station.get_reading_texts(), export_texts(station)) == ([], [])
     assert station.get_reading_texts("standby=true") == ["during"]
+    assert station.get_json("latest")["readings"] == []
+    assert station.get_json(f"series?site={RELAY}")["undecoded_us"] == []
     assert export_texts(station, "--standby") == ["during"]
     assert "standby" in station.run_command("coverage", "--site", RELAY).stdout
     assert list_endings(station, OLD_PUMP) == [("unknown", "")] * 2
