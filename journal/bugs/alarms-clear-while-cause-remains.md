@@ -1,7 +1,5 @@
 # Alarms are cleared while their cause remains, dropped or repeated
 
-**Open.** No fix has been tried. The causes are from reading.
-
 **Found by** an independent test.
 
 **How it shows.**
@@ -15,6 +13,13 @@
 **Cause.** `health.cpp` treats an alarm that it could not evaluate as known, and reports to the node from any caller. The notifier samples only between
 runs of the command, and compares with a message whose invalid UTF-8 was replaced. `mqtt_session.cpp` only logs the refusal.
 
-**Fix to try.** Record for each query whether it ran. Report only from `serve`. Queue the changes in the monitor's thread. Repeat a refused list without its messages.
+The active alarms were not restored at the station's start, and a task without a result counted as healthy.
 
-**Test.** Expected failures for the damaged page and the stopped station, in `test_known_issues_alarms.py`.
+**Fix.** [Each alarm states its evidence](../alarm-evidence.md), and each query fails alone. The station restores `alarms.json`, and only its monitor reports to the node. The monitor queues
+each change for the command, durably, and each list for the broker. A refused list is repeated without its messages, and a second refusal raises `mqtt_down`.
+
+**Cost.** After a restart of the daemon, an alarm whose cause ended meanwhile can stay for up to 3 minutes, or 15 for a suspect. A broker whose access list denies `alarms` now raises `mqtt_down`.
+
+**Still open.** The three alarms that last a day count it on the wall clock. The broker's queue is in RAM.
+
+**Test.** `NoRestartOrStorageErrorClearsAnyAlarm` covers every alarm on constructed query results, and `test_alarm_continuity.py` nine of them on real processes.

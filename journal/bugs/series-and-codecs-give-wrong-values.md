@@ -1,7 +1,5 @@
 # Series and codecs give wrong values
 
-**Open.** No fix has been tried. The causes are from reading.
-
 **Found by** an independent test.
 
 **How it shows.**
@@ -15,7 +13,13 @@
 **Cause.** `value_query.cpp` samples by receive time before it filters by send time, and excludes only valve reports. `codec_set.cpp` compares block names
 without the site list. `payload_codec.cpp` inherits a unit while decoding, takes the first matching field, and rounds too early and relative to the result.
 
-**Fix to try.** Filter by send time and kind, then sample once. Resolve blocks and units when the file is loaded. Decode with the file of the controller's pump.
-Use the shortest text that round-trips a float.
+**Fix.** A series selects with the predicate of `/readings`, and [then samples](../series-sampling.md). A codec file is resolved against the site list with the code of a block command,
+and a codec or field that can never match is an error. Units are fixed at that time. A merged export decodes with the file of each reading's pump. A float is widened to its shortest
+decimal, and a value is rounded to 14 digits of its larger operand.
 
-**Test.** Expected failures for the delayed readings, the block name, the unit and the float, in `test_known_issues_values.py`.
+Three leads were real too: a sensor that alternates between payloads lost one from a sampled chart, a field named `site` repeated a CSV column's name, and an export without a site list gave a
+block's readings the default codec. An LPP field with only `add` keeps its type's unit, because a calibration is its usual purpose.
+
+**Cost.** A file with an unknown block or an unused codec, which 0.4.0 took, now raises `codecs_unusable` and stops `export`. A series of up to a day reads three times the rows.
+
+**Test.** `test_values.py` and `codec_test.cpp`.

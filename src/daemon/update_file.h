@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "core/platform/update_platform.h"
 #include "host/file.h"
 

@@ -17,6 +17,8 @@ constexpr std::uintmax_t kLowDiskBytes = 5'000'000'000;
 /// A running node reports a route's suspect for this long after the last report, so it takes as
 /// long until a restarted one has shown that the reports have ended.
 constexpr std::chrono::minutes kSuspectRecurrenceTime{15};
+/// A contact can be stored this long after Health::time and still be in the result.
+constexpr std::chrono::seconds kMaxQueryTime{30};
 constexpr std::string_view kFutureMovePrefix = "the site list has controller";
 /// A node without controllers has attempted its other writes by then.
 constexpr std::chrono::seconds kFirstWriteTime{10};
@@ -251,6 +253,14 @@ bool may_await_suspect(const Health& health, const char* code) {
   });
 }
 
+/// After a step back of the clock, such a controller looks heard although it may be silent.
+bool has_future_contact(const ControllerTable& table, WallTime now) {
+  return std::ranges::any_of(table.entries, [now](const auto& controller) {
+    const ControllerEntry& entry = controller.second;
+    return entry.state != ControllerState::kRevoked && entry.last_seen_at > now + kMaxQueryTime;
+  });
+}
+
 bool has_heard_spare(const ControllerTable& table, const SiteIndex& sites) {
   return std::ranges::any_of(table.entries, [&](const auto& controller) {
     const Site* site = sites.find_site(controller.first);
@@ -280,6 +290,7 @@ std::vector<Alarm> evaluate_conditions(const Health& health) {
   // A node that has just started, or cannot store, makes every controller look silent.
   const Message silent_areas = check_silent_areas(controllers, health.time, sites);
   const bool is_silence_proven = get_node_uptime(health) > kAreaSilence && has_all_rows;
+  const bool has_all_contacts = has_all_rows && !has_future_contact(controllers, health.time);
   const auto& pumps = health.other_pumps;
   return {
       {"node_down", "critical", Evidence::kComplete, health.node_error},
@@ -303,7 +314,8 @@ std::vector<Alarm> evaluate_conditions(const Health& health) {
        rate_evidence(has_node, !may_await_suspect(health, "route_suspect")),
        check_route_suspects(node.route_suspects, sites), list_suspect_ids(node.route_suspects)},
       {"silent_area", "critical",
-       rate_evidence(has_table && (is_silence_proven || !silent_areas), has_sites && has_all_rows),
+       rate_evidence(has_table && (is_silence_proven || !silent_areas),
+                     has_sites && has_all_contacts),
        is_silence_proven ? silent_areas : std::nullopt},
       {"identity_cloned", "critical", of_rows, check_clones(controllers, health.time, sites)},
       {"disk_lost", "warning", rate_evidence(health.is_recovery_known), check_disk_loss(health)},
@@ -313,7 +325,8 @@ std::vector<Alarm> evaluate_conditions(const Health& health) {
        check_result(health.losses, check_unverified_gaps, sites)},
       {"refill_in_progress", "warning", of_losses,
        check_result(health.losses, check_refill, sites)},
-      {"outbox_filling", "warning", of_rows, check_outboxes(controllers, health.time, sites)},
+      {"outbox_filling", "warning", rate_evidence(has_table, has_all_contacts),
+       check_outboxes(controllers, health.time, sites)},
       {"irrigation_interrupted", "warning", rate_evidence(health.interrupted_ids.has_value()),
        check_result(health.interrupted_ids, check_interruptions, sites)},
       {"valve_overdue", "critical", rate_evidence(health.overdue_ids.has_value(), has_all_rows),

@@ -130,6 +130,8 @@ void fail_database_queries(Health& health) {
   health.backup.is_on_same_disk = false;
 }
 
+void step_clock_back(Health& health) { health.time -= 4h; }
+
 void omit_damaged_rows(Health& health) {
   health.controllers->has_storage_error = true;
   health.controllers->entries.clear();
@@ -139,7 +141,7 @@ void omit_damaged_rows(Health& health) {
 class AlarmContinuityTest : public testing::Test {
  protected:
   AlarmContinuityTest() {
-    std::ofstream{log_path_};
+    EXPECT_TRUE(write_file_atomically(log_path_, ""));
     start_station();
   }
 
@@ -183,7 +185,7 @@ class AlarmContinuityTest : public testing::Test {
     for (std::string line; std::getline(log, line);) {
       if (!line.ends_with("node_down")) lines.push_back(line);
     }
-    std::ofstream{log_path_};
+    EXPECT_TRUE(write_file_atomically(log_path_, ""));
     return lines;
   }
 
@@ -200,8 +202,8 @@ TEST_F(AlarmContinuityTest, NoRestartOrStorageErrorClearsAnyAlarm) {
   const std::size_t delivered_count = evaluate_alarms({}).size() - 2;
   EXPECT_EQ(deliver_changes().size(), delivered_count);
 
-  for (const auto apply_fault :
-       {stop_daemon, restart_daemon, restart_station, fail_database_queries, omit_damaged_rows}) {
+  for (const auto apply_fault : {stop_daemon, restart_daemon, restart_station,
+                                 fail_database_queries, omit_damaged_rows, step_clock_back}) {
     Health health = make_bad_health();
     apply_fault(health);
     for (const bool is_station_restarted : {false, true}) {

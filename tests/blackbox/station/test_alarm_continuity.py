@@ -25,8 +25,8 @@ class AlarmLog:
     def __init__(self, path, script="true"):
         self.path = path
         path.touch()
-        self.option = (
-            f"--alarm-command=echo $FIELDMESH_ALARM_CODE $FIELDMESH_ALARM_STATE >> {path}; {script}")
+        command = f"echo $FIELDMESH_ALARM_CODE $FIELDMESH_ALARM_STATE >> {path}; {script}"
+        self.option = f"--alarm-command={command}"
 
     def list_states(self, code):
         lines = map(str.split, self.path.read_text().splitlines())
