@@ -17,9 +17,10 @@ The active alarms were not restored at the station's start, and a task without a
 
 **Fix.** [Each alarm states its evidence](../alarm-evidence.md), and each query fails alone. The station restores `alarms.json`, and only its monitor reports to the node. The monitor queues
 each change for the command, durably, and each list for the broker. A refused list is repeated without its messages, and a second refusal raises `mqtt_down`.
+The three alarms that last a day count it in uptime, because a step of the clock ended them too.
 
 **Cost.** After a restart of the daemon, an alarm whose cause ended meanwhile can stay for up to 3 minutes, or 15 for a suspect. A broker whose access list denies `alarms` now raises `mqtt_down`.
 
-**Still open.** The three alarms that last a day count it on the wall clock. The broker's queue is in RAM.
+**Still open.** The broker's queue is in RAM.
 
 **Test.** `NoRestartOrStorageErrorClearsAnyAlarm` covers every alarm on constructed query results, and `test_alarm_continuity.py` nine of them on real processes.

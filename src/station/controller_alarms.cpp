@@ -9,7 +9,6 @@
 namespace fieldmesh::station {
 namespace {
 
-constexpr std::chrono::days kIncidentAlarmDuration{1};
 /// Either leaves 8 of an outbox's 10 hours, at a reading every 30 s.
 constexpr std::chrono::hours kAlarmSilence{2};
 constexpr int kAlarmOutboxPercent = 20;
@@ -23,16 +22,16 @@ std::vector<NodeId> find_unrevoked_ids(const ControllerTable& table, Predicate i
   return ids;
 }
 
-bool is_unconfirmed_close(const ValveCommandStatus& status, WallTime now) {
+bool is_unconfirmed_close(const ValveCommandStatus& status, const IncidentPeriod& period) {
   if (status.command.action != ValveAction::kClose) return false;
   if (is_outcome_pending(status.outcome)) return true;
   return (status.outcome == ValveOutcome::kUnknown || status.outcome == ValveOutcome::kRefused) &&
-         now - status.updated_at < kIncidentAlarmDuration;
+         period.contains_time(status.updated_at);
 }
 
 }  // namespace
 
-std::vector<NodeId> query_interrupted_ids(const Database& database, WallTime now) {
+std::vector<NodeId> query_interrupted_ids(const Database& database, const IncidentPeriod& period) {
   static_assert(to_underlying(ValveOutcome::kInterrupted) == 5 &&
                     to_underlying(ValveOutcome::kLateInterrupted) == 17,
                 "see the index interrupted_commands");
@@ -40,16 +39,17 @@ std::vector<NodeId> query_interrupted_ids(const Database& database, WallTime now
   // A command from before the restart that had no effect does not clear the alarm. The named
   // indexes keep the planner from scanning every command.
   for (Query row = database.start_query(
-           fmt::format("SELECT destination FROM commands AS last INDEXED BY interrupted_commands "
+           fmt::format("SELECT destination, updated_at_ms "
+                       "FROM commands AS last INDEXED BY interrupted_commands "
                        "WHERE valve_outcome IN (5, 17) AND updated_at_ms > ? AND NOT EXISTS ("
                        "  SELECT 1 FROM commands INDEXED BY commands_by_kind"
                        "  WHERE destination = last.destination AND kind = last.kind"
                        "  AND position > last.position"
                        "  AND (created_at_ms >= last.updated_at_ms OR valve_outcome NOT IN ({})))",
                        list_outcomes_without_effect()),
-           now - kIncidentAlarmDuration);
+           period.get_earliest_time());
        row.fetch_row();) {
-    ids.insert(row.get_integer<NodeId>(0));
+    if (period.contains_time(row.get_time(1))) ids.insert(row.get_integer<NodeId>(0));
   }
   return {ids.begin(), ids.end()};
 }
@@ -96,17 +96,18 @@ std::vector<NodeId> query_overdue_ids(const PumpStore& store, const ControllerTa
 }
 
 std::vector<NodeId> query_unconfirmed_close_ids(const PumpStore& store,
-                                                const ControllerTable& table, WallTime now) {
+                                                const ControllerTable& table,
+                                                const IncidentPeriod& period) {
   std::vector<NodeId> ids;
   for (const auto* entries : {&table.entries, &table.former_entries}) {
     for (const auto& [id, entry] : *entries) {
       if (!entry.has_standby_role || entry.state == ControllerState::kRevoked) continue;
-      const auto is_unconfirmed = [now,
+      const auto is_unconfirmed = [&period,
                                    is_on_standby = entry.is_on_standby](const Command& command) {
         const ValveCommandStatus status = make_valve_status(command);
         // query_overdue_ids() covers the wait for a controller that still reports here.
         return !(is_on_standby && is_outcome_pending(status.outcome)) &&
-               is_unconfirmed_close(status, now);
+               is_unconfirmed_close(status, period);
       };
       if (std::ranges::any_of(list_relevant_commands(store, id), is_unconfirmed)) ids.push_back(id);
     }
@@ -140,10 +141,12 @@ std::optional<std::string> check_interruptions(const std::vector<NodeId>& ids,
       ids.size(), format_device_list(ids, sites));
 }
 
-std::optional<std::string> check_clones(const ControllerTable& table, WallTime now,
+std::optional<std::string> check_clones(const ControllerTable& table, const IncidentPeriod& period,
                                         const SiteIndex& sites) {
-  const auto ids = find_unrevoked_ids(table, [now](const ControllerEntry& entry) {
-    return entry.diagnostics && to_wall_time(entry.diagnostics->cloned_at) > now - kCloneHoldTime;
+  const auto ids = find_unrevoked_ids(table, [&period](const ControllerEntry& entry) {
+    static_assert(kCloneHoldTime == std::chrono::days(1), "see IncidentPeriod");
+    const auto time = entry.diagnostics ? to_wall_time(entry.diagnostics->cloned_at) : std::nullopt;
+    return time && period.contains_time(*time);
   });
   if (ids.empty()) return std::nullopt;
   return fmt::format(

@@ -47,8 +47,10 @@ void inspect_database(StationContext& station, Health& health) {
         std::filesystem::space(directory.get_root()).available +
         page_bytes * database.query_integer<std::uintmax_t>("PRAGMA freelist_count");
   });
-  run_health_query(health,
-                   [&] { health.interrupted_ids = query_interrupted_ids(database, health.time); });
+  run_health_query(health, [&] {
+    const IncidentPeriod& period = health.incident_period.emplace(database, health.time);
+    health.interrupted_ids = query_interrupted_ids(database, period);
+  });
   run_health_query(
       health, [&] { health.unlisted_ids = query_unlisted_ids(database, *health.sites.index); });
   run_health_query(health, [&] { health.losses = load_reading_losses(database, health.time); });
@@ -84,8 +86,9 @@ void query_node(StationContext& station, Health& health) {
       health.overdue_ids = query_overdue_ids(directory.open_store(), *table, health.time);
     });
     run_health_query(health, [&] {
+      if (!health.incident_period) return;
       health.unconfirmed_close_ids =
-          query_unconfirmed_close_ids(directory.open_store(), *table, health.time);
+          query_unconfirmed_close_ids(directory.open_store(), *table, *health.incident_period);
     });
   }
   if (health.node_error) return;
@@ -268,6 +271,18 @@ bool has_heard_spare(const ControllerTable& table, const SiteIndex& sites) {
   });
 }
 
+Alarm evaluate_unlisted_controllers(const Health& health) {
+  constexpr const char* kCode = "controllers_unlisted";
+  if (!health.controllers || !health.unlisted_ids) return {kCode, "warning", Evidence::kNone};
+  const ControllerTable& table = *health.controllers;
+  const SiteIndex& sites = *health.sites.index;
+  const bool may_await_spare = may_await_contact(health, kCode) && has_heard_spare(table, sites);
+  return {kCode, "warning",
+          rate_evidence(true,
+                        !sites.get_sites().empty() && !table.has_storage_error && !may_await_spare),
+          check_unlisted_controllers(*health.unlisted_ids, table, health.time, sites)};
+}
+
 /// Returns every alarm, without regard to whether it was active.
 std::vector<Alarm> evaluate_conditions(const Health& health) {
   static const ControllerTable no_controllers;
@@ -281,7 +296,6 @@ std::vector<Alarm> evaluate_conditions(const Health& health) {
   // After a storage error, a controller's row may be outdated, or omitted as damaged.
   const bool has_all_rows = !controllers.has_storage_error;
   const Evidence of_node = rate_evidence(has_node);
-  const Evidence of_rows = rate_evidence(has_table, has_all_rows);
   const Evidence of_losses = rate_evidence(health.losses.has_value());
   const Evidence of_space = rate_evidence(health.available_bytes.has_value());
   const auto rate_task = [&](StationTask task) {
@@ -317,7 +331,10 @@ std::vector<Alarm> evaluate_conditions(const Health& health) {
        rate_evidence(has_table && (is_silence_proven || !silent_areas),
                      has_sites && has_all_contacts),
        is_silence_proven ? silent_areas : std::nullopt},
-      {"identity_cloned", "critical", of_rows, check_clones(controllers, health.time, sites)},
+      {"identity_cloned", "critical",
+       rate_evidence(has_table && health.incident_period, has_all_rows),
+       health.incident_period ? check_clones(controllers, *health.incident_period, sites)
+                              : std::nullopt},
       {"disk_lost", "warning", rate_evidence(health.is_recovery_known), check_disk_loss(health)},
       {"readings_lost", "warning", of_losses,
        check_result(health.losses, check_lost_readings, sites)},
@@ -346,14 +363,7 @@ std::vector<Alarm> evaluate_conditions(const Health& health) {
       {"site_list_unusable", "warning", Evidence::kComplete, check_site_list(health)},
       {"codecs_unusable", "warning",
        rate_evidence(true, !health.codecs.codecs->has_unresolved_blocks()), health.codecs.error},
-      {"controllers_unlisted", "warning",
-       rate_evidence(has_table && health.unlisted_ids,
-                     has_sites && has_all_rows &&
-                         !(may_await_contact(health, "controllers_unlisted") &&
-                           has_heard_spare(controllers, sites))),
-       has_table && health.unlisted_ids
-           ? check_unlisted_controllers(*health.unlisted_ids, controllers, health.time, sites)
-           : std::nullopt},
+      evaluate_unlisted_controllers(health),
       {"replaced_not_revoked", "warning", rate_evidence(has_table, has_sites),
        check_replaced_devices(health)},
       {"failover_active", "warning",
@@ -379,6 +389,7 @@ Health collect_health(StationContext& station) {
   std::set<StationTask> pending_tasks = station.pending_tasks.get_value();
   Health health{.time = get_system_time(),
                 .sites = station.sites.get_snapshot(),
+                .incident_period = std::nullopt,
                 .bridge = station.bridge_status.get_value(),
                 .retention_error = station.retention_error.get_value(),
                 .codecs = station.codecs.get_snapshot(),

@@ -19,6 +19,7 @@ struct Health {
   std::optional<std::string> node_error;
   std::optional<std::string> storage_error;
   SiteListCache::Snapshot sites;
+  std::optional<IncidentPeriod> incident_period = IncidentPeriod();
   std::optional<std::vector<NodeId>> interrupted_ids;
   std::optional<std::vector<NodeId>> unlisted_ids;
   std::optional<std::vector<NodeId>> overdue_ids;

@@ -11,7 +11,7 @@ from station.test_station_broker_limits import restart_broker
 from support import mqtt_broker
 from support.database_damage import erase_page, list_leaf_pages
 from support.local_mesh import LEAF, PUMP, RELAY, find_free_port, wait_until
-from support.wall_clock import FakeClock
+from support.wall_clock import DAY_S, FakeClock
 
 broker = mqtt_broker.broker
 
@@ -91,6 +91,19 @@ def test_no_restart_or_storage_error_clears_an_alarm(station, run_on_node, tmp_p
     station.start_server(*options)
     check_alarms()
     assert "storage_failure" in station.get_alarms()
+
+
+@pytest.mark.parametrize("is_step", [True, False])
+def test_only_uptime_ends_the_alarm_of_an_incident(station, run_on_node, is_step):
+    clock = FakeClock(station)
+    station.deliver_readings(b"first contact")
+    clock.start_server()
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration=20m", "--wait")
+    station.mesh.stop_node(RELAY)
+    station.mesh.start_nodes(RELAY)
+    wait_until(lambda: "irrigation_interrupted" in station.get_alarms())
+    clock.set_offset(2 * DAY_S, uptime_offset_s=0 if is_step else 2 * DAY_S)
+    assert ("irrigation_interrupted" in station.get_alarms()) == is_step
 
 
 def test_alarms_command_does_not_hide_a_stopped_station(station, run_fieldmesh, run_on_node):
