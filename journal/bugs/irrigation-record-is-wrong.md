@@ -1,20 +1,21 @@
 # The irrigation record has wrong minutes, rows and requesters
 
-**Open.** No fix has been tried. The causes are from reading.
-
 **Found by** an independent test.
 
-**How it shows.**
-- A clock step of 15 minutes during an opening of 30 s gives 15.50 minutes with `exact` 1. A step back gives 0, and so does a full outbox.
-- A directory that is merged with its backup lists 120 minutes for an open that expired or was cancelled.
-- The request id `program/orchard/1` is exported as `program orchard`. A named token's cancel is exported as `operator`.
-- A controller's rollback changes `closed_by` to `restart`. After a step forward, `closes_us` precedes the real end.
-- `GET /api/v1/irrigation` is in order of acceptance. 200 waterings take 4 to 9 s in two years of history.
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A clock step of 15 minutes in an opening of 30 s gave 15.50 minutes with `exact` 1, and a step back gave 0. | It subtracted times of two clocks. | `measure_interval()` removes the step, by the origins of the reports' ranges or else by the host's boot clock. With neither, the row has its planned duration and is inexact. |
+| A full outbox gave 0 minutes with `exact` 1, at the end of the backlog. | A report's send time was taken for the time of its event. | A time is exact only if the command's own times confirm it, or the other report of an elapsed opening, or an outbox that was nearly empty. Otherwise the row spans from the acceptance to the pump's first knowledge of the end. |
+| Merged with a backup, it listed an open that had expired. | The merge saw only the rows that existed. | It compares each directory's copy of the command. |
+| Over HTTP it was in order of acceptance. | Only the command line merged and sorted. | `query_waterings()` does both. |
+| The id `program/orchard/1` was exported as `program orchard`, and a token's cancel as `operator`. | The requester was parsed from the request id, which a cancel's close lacks. | `command_details.requester`. Only the commands of 0.4.0 are still parsed. |
+| A controller's rollback changed `closed_by` to `restart`. | The old disk reports its opening as interrupted. | The pump ignores that if it has found the rollback, and a later command had been applied before it. |
+| After a step forward, `closes_us` preceded the real end. | It was a wall time that nothing updated. | The pump shifts it by each step. |
+| 200 waterings took 4 to 9 s in two years of history. | The search for the next report had no upper bound. | It starts at the first report's cursor, and is bounded at other pumps. |
 
-**Cause.** `irrigation_log.cpp` takes a report's send time for the time of its event, subtracts times across clock steps, and searches for the next report
-without an upper bound. The merge sees only the rows that exist. The requester is parsed from the request id. `valve_status.cpp` accepts any end of an applied open.
+**Rejected.** Ignoring every end of an opening after a later applied command: a status overtakes the reports, so that would lose the true `restart` and `duration` behind a backlog.
+A flag in a report that has waited: it would be exact, but says nothing about the stored reports of 0.4.0.
 
-**Fix to try.** Mark a row inexact across a step or a late report, and bound the search. Drop an open that any directory proves not to have run.
-Store the requester apart from the id. Ignore the end of an opening that a later applied command has ended.
+**What remains.** A report that waits for a full outbox passes as exact if the command's status was lost for as long. A rollback that removes no delivered message goes unnoticed, and can still set `closed_by`.
 
-**Test.** Expected failures for the clock step, the merge and the request id, in `test_known_issues_irrigation.py`.
+**Tests.** `test_irrigation_export.py` and `OpeningEndTest`.

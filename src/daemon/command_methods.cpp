@@ -9,6 +9,7 @@ namespace {
 using std::chrono::seconds;
 
 constexpr std::size_t kMaxRequestIdBytes = 128;
+constexpr std::size_t kMaxRequesterBytes = 64;
 constexpr std::size_t kListedValveCommandCount = 10;
 
 /// Returns an empty string if the request has no `request_id`.
@@ -19,6 +20,15 @@ std::string take_request_id(Request& request) {
                          fmt::format("a request id must have 1 to {} bytes", kMaxRequestIdBytes));
   }
   return id.value_or("");
+}
+
+std::string take_requester(Request& request) {
+  std::string name = request.take_optional<std::string>("requester").value_or("operator");
+  if (name.empty() || name.size() > kMaxRequesterBytes) {
+    throw RequestFailure(kBadRequest,
+                         fmt::format("requester must have 1 to {} bytes", kMaxRequesterBytes));
+  }
+  return name;
 }
 
 RequestFailure make_id_conflict(const std::string& request_id) {
@@ -105,7 +115,7 @@ Json CommandMethods::send_valve_command(Request& request, ValveCommand command,
   const auto controller = request.take_required<NodeId>("controller");
   const std::string request_id = take_request_id(request);
   const CommandOrigin origin = take_command_origin(request);
-  OpenOrigin open_origin;
+  OpenOrigin open_origin{.requester = take_requester(request)};
   take_valve_condition(request, command, open_origin);
   take_run_fields(request, command.action, open_origin);
   const bool is_close = command.action == ValveAction::kClose;
@@ -214,6 +224,7 @@ Json CommandMethods::cancel_valve_commands(Request& request) {
   const auto controller = request.take_required<NodeId>("controller");
   const std::string request_id = take_request_id(request);
   const CommandOrigin origin = take_command_origin(request);
+  const std::string requester = take_requester(request);
   const auto command_id = request.take_optional<MessageId>("message_id");
   request.reject_unknown_fields();
   Json result{{"controller", controller}};
@@ -223,7 +234,8 @@ Json CommandMethods::cancel_valve_commands(Request& request) {
   if (retry.command || retry.cancelled_controller) throw make_id_conflict(request_id);
   // However late it is, a cancel that names its command can withdraw no other.
   if (command_id) {
-    if (const auto staged = node_.stage_valve_cancel(controller, request_id, command_id); !staged)
+    if (const auto staged = node_.stage_valve_cancel(controller, request_id, command_id, requester);
+        !staged)
       throw RequestFailure(staged.error());
     return result;
   }
@@ -233,11 +245,14 @@ Json CommandMethods::cancel_valve_commands(Request& request) {
       order_.has_later_command(controller, CommandSequencer::Kind::kClose, origin) &&
       may_have_queued_valve_command(controller);
   order_.record_command(controller, CommandSequencer::Kind::kCancel, origin);
-  if (const auto staged = node_.stage_valve_cancel(controller, request_id); !staged) {
+  if (const auto staged = node_.stage_valve_cancel(controller, request_id, {}, requester);
+      !staged) {
     throw RequestFailure(staged.error());
   }
   if (may_withdraw_later_close) {
-    if (const auto id = node_.stage_valve_command(controller, kCloseCommand); !id)
+    if (const auto id =
+            node_.stage_valve_command(controller, kCloseCommand, {}, {.requester = requester});
+        !id)
       throw RequestFailure(id.error());
   }
   return result;

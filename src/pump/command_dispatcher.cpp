@@ -100,6 +100,7 @@ tl::expected<MessageId, SendError> CommandDispatcher::stage_valve_command(
                  .id = id,
                  .kind = MessageKind::kValve,
                  .payload = encode_valve_command(command),
+                 .requester = std::move(origin.requester),
                  .wait_time = origin.wait_time,
                  .no_other_pump_since = origin.no_other_pump_since,
                  .run_start = origin.run_start,
@@ -146,14 +147,17 @@ RequestTag CommandDispatcher::make_request_tag(ValveAction action,
 
 tl::expected<void, SendError> CommandDispatcher::stage_valve_cancel(NodeId destination,
                                                                     std::string_view request_id,
-                                                                    std::optional<MessageId> id) {
+                                                                    std::optional<MessageId> id,
+                                                                    std::string_view requester) {
   commit_valve_requests(destination);
   const PumpSession* session = find_session(destination);
   const auto plan =
       session ? session->get_valve().get_sender().plan_cancel(id, has_standby_role(*session))
               : ValveSender::CancelPlan{};
   if (plan.needs_close) {
-    if (const auto close_id = stage_valve_command(destination, kCloseCommand); !close_id)
+    if (const auto close_id = stage_valve_command(destination, kCloseCommand, {},
+                                                  {.requester = std::string(requester)});
+        !close_id)
       return tl::unexpected(close_id.error());
   }
   staged_.add_cancel({{destination, std::string(request_id), !id || plan.covers_run_open}, id},

@@ -37,6 +37,7 @@ struct OpenOrigin {
   std::optional<Instant> run_start;
   /// See Command::is_automatic.
   bool is_automatic = false;
+  std::string requester;
 };
 
 /// What a pump may send to a controller at present.
@@ -72,7 +73,8 @@ class CommandDispatcher {
       OpenOrigin origin = {});
   [[nodiscard]] tl::expected<void, SendError> stage_valve_cancel(NodeId destination,
                                                                  std::string_view request_id,
-                                                                 std::optional<MessageId> id);
+                                                                 std::optional<MessageId> id,
+                                                                 std::string_view requester);
   CommandBatch& get_staged_commands() { return staged_; }
   /// Returns false if the commit has failed.
   bool commit_commands();

@@ -144,6 +144,18 @@ std::optional<ValveCommandStatus> GroupCommit::find_last_effective_command(
   return std::nullopt;
 }
 
+std::optional<ValveCommandStatus> GroupCommit::find_next_applied_command(NodeId controller,
+                                                                         MessageId id) const {
+  const auto is_start = [id](const Command& command) { return command.id == id; };
+  std::optional<ValveCommandStatus> next;
+  for (const Command& command : list_commands_back_to(store_, controller, is_start)) {
+    if (is_start(command)) return next;
+    const ValveCommandStatus status = get_staged_status(command);
+    if (status.state == ValveCommandState::kApplied) next = status;
+  }
+  return std::nullopt;
+}
+
 ValveCommandStatus GroupCommit::get_staged_status(const Command& stored) const {
   const auto update = command_updates_.find({stored.destination, stored.id});
   return make_valve_status(update == command_updates_.end() ? stored : update->second.command);

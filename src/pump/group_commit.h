@@ -52,6 +52,9 @@ class GroupCommit {
   std::optional<ValveCommandStatus> find_valve_status(NodeId controller, MessageId id) const;
   /// Returns the newest valve command that is final and may have had an effect.
   std::optional<ValveCommandStatus> find_last_effective_command(NodeId controller) const;
+  /// Returns the first applied valve command that follows the stored command `id`.
+  std::optional<ValveCommandStatus> find_next_applied_command(NodeId controller,
+                                                              MessageId id) const;
 
   /// When commit_writes() is due; kNever if nothing is staged.
   Instant get_deadline() const { return deadline_; }

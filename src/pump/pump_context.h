@@ -19,6 +19,10 @@ struct PumpContext : TransportContext {
   /// Returns the generation of the controller records that this boot creates or finds restored.
   DiskGeneration get_boot_generation() const { return static_cast<DiskGeneration>(boot_stream); }
   PumpTime get_pump_time() const;
+  /// Returns the wall time at which the monotonic clock read 0.
+  Duration read_wall_offset() const {
+    return wall_clock.get_wall_time().time_since_epoch() - clock.get_time().time_since_epoch();
+  }
   /// Call it before each segment and each run of the timers, so that a gap shows a pause.
   void record_activity();
   /// Returns when the present segment may have reached the radio. Just after a pause of the

@@ -53,11 +53,12 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
   /// Cancels the queued valve commands for `destination`, or only `id`. An open that may have
   /// arrived is followed by a close, and a close that may have arrived stays queued. Except for
   /// that close, the cancel has an effect only if CommandBatch::await_commit() says that it is
-  /// stored, with `request_id`.
+  /// stored, with `request_id`. That close has `requester`.
   [[nodiscard]] tl::expected<void, SendError> stage_valve_cancel(NodeId destination,
                                                                  std::string_view request_id,
-                                                                 std::optional<MessageId> id = {}) {
-    return get_transport().stage_valve_cancel(destination, request_id, id);
+                                                                 std::optional<MessageId> id = {},
+                                                                 std::string_view requester = {}) {
+    return get_transport().stage_valve_cancel(destination, request_id, id, requester);
   }
   /// True if list_controllers() has `controller`.
   bool has_heard_controller(NodeId controller) const {

@@ -30,6 +30,8 @@ struct Command {
   WallTime created_at{};
   /// The client's idempotency key, or empty.
   std::string request_id;
+  /// Who has issued a valve command. Empty for the pump itself, and if version 0.4.0 has stored it.
+  std::string requester;
   // Only these fields change after the first commit.
   MessageState state = MessageState::kQueued;
   ValveOutcome valve_outcome = ValveOutcome::kNone;

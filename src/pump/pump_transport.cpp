@@ -4,6 +4,12 @@
 #include <tuple>
 
 namespace fieldmesh {
+namespace {
+
+/// A smaller change of the wall offset is not worth a write for each open valve.
+constexpr Duration kMinValveClockStep = 1s;
+
+}  // namespace
 
 PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
                              WallClock& wall_clock)
@@ -32,6 +38,7 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
 
 void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
   context_.record_activity();
+  follow_wall_clock();
   if (context_.is_either_revoked(origin)) return;
   if (const auto header = parse_up_header(segment)) {
     if (!quarantine_.is_active() || screen_segment(origin, *header, segment))
@@ -119,6 +126,7 @@ void PumpTransport::fail_outdated_messages() {
 
 void PumpTransport::run_timers() {
   context_.record_activity();
+  follow_wall_clock();
   if (valve_doubt_check_at_ <= context_.clock.get_time()) clear_revoked_valve_doubts();
   if (commands_.get_commit_deadline() <= context_.clock.get_time()) commit_commands();
   if (writes_.get_deadline() <= context_.clock.get_time()) std::ignore = writes_.commit_writes();
@@ -133,6 +141,19 @@ void PumpTransport::run_timers() {
   commands_.send_due_commands();
   replies_.send_replies();
   settings_.run_timers();
+}
+
+WallTime::duration PumpTransport::measure_clock_step() const {
+  const Duration step = context_.read_wall_offset() - wall_offset_;
+  return std::chrono::abs(step) < kMinValveClockStep ? WallTime::duration{}
+                                                     : std::chrono::ceil<WallTime::duration>(step);
+}
+
+void PumpTransport::follow_wall_clock() {
+  const WallTime::duration step = measure_clock_step();
+  if (step == WallTime::duration{}) return;
+  wall_offset_ += step;
+  for (auto& [controller, session] : sessions_) session.get_valve().shift_close_time(step);
 }
 
 void PumpTransport::queue_replies() {
@@ -229,8 +250,13 @@ ValveState PumpTransport::get_valve_state(NodeId controller) const {
       has_heard_controller(controller) ? &*session->second.get_record() : nullptr;
   if (is_moved_away(controller) && !(record && record->has_standby_role))
     return {ValvePosition::kUnknown};
-  return infer_valve_state(store_, controller, context_.revocations.is_revoked(controller),
-                           context_.wall_clock.get_wall_time(), record);
+  // The record is dated by the clock from before a step that no timer has followed yet.
+  const WallTime::duration step = measure_clock_step();
+  ValveState state =
+      infer_valve_state(store_, controller, context_.revocations.is_revoked(controller),
+                        context_.wall_clock.get_wall_time(), record);
+  if (state.closes_at) *state.closes_at += step;
+  return state;
 }
 
 bool PumpTransport::is_moved_away(NodeId controller) const {

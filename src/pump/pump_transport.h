@@ -93,8 +93,9 @@ class PumpTransport {
   bool commit_commands() { return commands_.commit_commands(); }
   [[nodiscard]] tl::expected<void, SendError> stage_valve_cancel(NodeId destination,
                                                                  std::string_view request_id = {},
-                                                                 std::optional<MessageId> id = {}) {
-    return commands_.stage_valve_cancel(destination, request_id, id);
+                                                                 std::optional<MessageId> id = {},
+                                                                 std::string_view requester = {}) {
+    return commands_.stage_valve_cancel(destination, request_id, id, requester);
   }
   ValveToken make_valve_token() const { return commands_.make_valve_token(); }
   bool has_heard_controller(NodeId controller) const;
@@ -122,6 +123,10 @@ class PumpTransport {
   /// See CommandPolicy::has_departed.
   bool has_departed(NodeId controller) const;
   bool has_queued_command(NodeId controller) const;
+  /// Returns how far the wall clock has stepped since follow_wall_clock().
+  WallTime::duration measure_clock_step() const;
+  /// Keeps the end of each opening on the present wall clock.
+  void follow_wall_clock();
   /// See SettingsSender.
   const SessionKeys* find_settings_keys(NodeId controller) const;
   bool was_ever_moved(NodeId controller) const;
@@ -171,6 +176,7 @@ class PumpTransport {
   CommandDispatcher commands_{context_, writes_, sessions_, make_command_policy()};
   SettingsSender settings_{context_, store_, [this](NodeId id) { return find_settings_keys(id); },
                            [this](NodeId id) { return was_ever_moved(id); }};
+  Duration wall_offset_ = context_.read_wall_offset();
   PumpTable listed_pumps_;
   PumpTable latest_listed_pumps_;
   /// Newest first.

@@ -23,7 +23,7 @@ SendTimeTracker::SendTimeTracker(const PumpContext& context, ReadingState& state
 }
 
 void SendTimeTracker::start_session() {
-  session_start_.emplace(context_.clock.get_time(), read_wall_offset());
+  session_start_.emplace(context_.clock.get_time(), context_.read_wall_offset());
   earliest_origin_.reset();
   if (state_.position_time.origin != PumpTime{}) return;
   origin_ = {};
@@ -97,13 +97,8 @@ void SendTimeTracker::add_sample(const ClockSample& clock) {
     state_.sent_error = error;
 }
 
-Duration SendTimeTracker::read_wall_offset() const {
-  return context_.wall_clock.get_wall_time().time_since_epoch() -
-         context_.clock.get_time().time_since_epoch();
-}
-
 void SendTimeTracker::follow_wall_clock() {
-  const Duration step = read_wall_offset() - wall_offset_;
+  const Duration step = context_.read_wall_offset() - wall_offset_;
   if (std::chrono::abs(step) < kMinClockStep) return;
   wall_offset_ += step;
   PumpTime& origin = state_.position_time.origin;

@@ -35,8 +35,6 @@ class SendTimeTracker {
 
  private:
   void add_sample(const ClockSample& clock);
-  /// Returns the wall time at which the pump's monotonic clock read 0.
-  Duration read_wall_offset() const;
   /// Moves the stored origin by each step of the wall clock since the last call.
   void follow_wall_clock();
   /// Replaces the stored origin with the sampled one, unless queueing can explain the difference.
@@ -50,7 +48,7 @@ class SendTimeTracker {
   const PumpContext& context_;
   ReadingState& state_;
   OriginEstimator origin_;
-  Duration wall_offset_ = read_wall_offset();
+  Duration wall_offset_ = context_.read_wall_offset();
   /// When the session began, and the wall offset then; empty if that was before this boot.
   std::optional<std::pair<Instant, Duration>> session_start_;
   /// ClockSample::earliest_origin of the series, on the monotonic clock.

@@ -57,15 +57,20 @@ bool has_final_effect(const Command& command) {
 
 }  // namespace
 
-std::vector<Command> list_relevant_commands(const PumpStore& store, NodeId controller) {
-  // The last command nearly always decides.
+std::vector<Command> list_commands_back_to(const PumpStore& store, NodeId controller,
+                                           const std::function<bool(const Command&)>& is_last) {
+  // The newest command nearly always decides.
   for (std::size_t count = 1;; count *= 8) {
     std::vector<Command> commands = store.list_valve_commands(controller, count);
-    const auto last_final = std::ranges::find_if(commands, has_final_effect);
-    if (last_final == commands.end() && commands.size() == count) continue;
-    if (last_final != commands.end()) commands.erase(last_final + 1, commands.end());
+    const auto last = std::ranges::find_if(commands, is_last);
+    if (last == commands.end() && commands.size() == count) continue;
+    if (last != commands.end()) commands.erase(last + 1, commands.end());
     return commands;
   }
+}
+
+std::vector<Command> list_relevant_commands(const PumpStore& store, NodeId controller) {
+  return list_commands_back_to(store, controller, has_final_effect);
 }
 
 bool is_closed_by_commands(const PumpStore& store, NodeId controller) {

@@ -1,6 +1,8 @@
 // What a pump can tell about a valve now, from its last observation and its pending commands.
 #pragma once
 
+#include <functional>
+
 #include "pump/controller_record.h"
 #include "pump/valve_status.h"
 
@@ -23,6 +25,9 @@ struct ValveState {
   ValvePosition observed_position = ValvePosition::kUnknown;
 };
 
+/// Returns the valve commands, newest first, back to the first for which `is_last`, or else all.
+std::vector<Command> list_commands_back_to(const PumpStore& store, NodeId controller,
+                                           const std::function<bool(const Command&)>& is_last);
 /// Returns the valve commands, newest first, back to the last final one that may have had an
 /// effect.
 std::vector<Command> list_relevant_commands(const PumpStore& store, NodeId controller);

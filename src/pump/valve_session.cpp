@@ -68,7 +68,7 @@ void ValveSession::handle_contact() {
   const WallTime now = context_.wall_clock.get_wall_time();
   movements_.handle_contact(*record_);
   for (const ValveReport& report : writes_.take_valve_reports(controller_)) {
-    sender_.handle_report(report);
+    if (!is_from_outdated_disk(report)) sender_.handle_report(report);
     if (!is_end_of_opening(report.outcome) || !opening || opening->command_id != report.command_id)
       continue;
     opening.reset();
@@ -78,6 +78,27 @@ void ValveSession::handle_contact() {
     if (report.outcome != ValveOutcome::kElapsed) is_query_needed_ = true;
   }
   is_query_needed_ |= opening && now > opening->closes_at + kEndReportTimeout;
+}
+
+bool ValveSession::is_from_outdated_disk(const ValveReport& report) const {
+  const bool is_loss_undated = record_->has_lost_movements;
+  if (report.outcome != ValveOutcome::kInterrupted ||
+      (!is_loss_undated && record_->disk_lost_at == WallTime{})) {
+    return false;
+  }
+  std::optional<ValveCommandStatus> next;
+  try_store_access(
+      [&] { next = writes_.find_next_applied_command(controller_, report.command_id); });
+  if (!next) return false;
+  // The loss is dated by the first status of the new boot. No open outlasts a boot.
+  const bool is_open = next->command.action == ValveAction::kOpen;
+  return is_loss_undated || (is_open ? next->created_at : next->updated_at) < record_->disk_lost_at;
+}
+
+void ValveSession::shift_close_time(WallTime::duration step) {
+  if (!record_ || !record_->valve.opening) return;
+  record_->valve.opening->closes_at += step;
+  writes_.stage_controller(controller_, *record_);
 }
 
 void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counter,

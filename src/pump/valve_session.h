@@ -30,6 +30,8 @@ class ValveSession {
   void clear_boot_doubt();
   /// The controller is revoked or moved away. Gives each command its outcome.
   void handle_departure();
+  /// The wall clock has stepped by `step`.
+  void shift_close_time(WallTime::duration step);
   /// A node that the new state revokes may have caused the backoff.
   void handle_state_change() { window_.handle_path_change(kRotationRecoveryTime); }
 
@@ -55,6 +57,9 @@ class ValveSession {
   void send_query(ValveQueryLimiter& limiter);
 
  private:
+  /// True for the end of an opening that a later command had ended before the controller started
+  /// with an older disk.
+  bool is_from_outdated_disk(const ValveReport& report) const;
   /// Stores `status`, and compares it with the stored commands unless one is under way.
   void observe_valve(const ValveStatus& status, const StateDigest& state);
   /// Returns false if only a later status can complete the comparison.

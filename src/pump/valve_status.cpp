@@ -66,6 +66,16 @@ ValveOutcome get_late_outcome(ValveOutcome outcome) {
   return late == kLateOutcomes.end() ? ValveOutcome::kNone : late->reported;
 }
 
+ValveOutcome get_latest_outcome(const Command& command) {
+  const ValveOutcome late_outcome = get_late_outcome(command.valve_outcome);
+  return late_outcome == ValveOutcome::kNone ? command.valve_outcome : late_outcome;
+}
+
+bool has_been_applied(const Command& command) {
+  const ValveOutcome outcome = get_latest_outcome(command);
+  return outcome == ValveOutcome::kApplied || is_end_of_opening(outcome);
+}
+
 ValveOutcome advance_outcome(ValveOutcome current, ValveOutcome reported) {
   if (is_outcome_pending(current)) return reported;
   if (current == ValveOutcome::kApplied) return is_end_of_opening(reported) ? reported : current;

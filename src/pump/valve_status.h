@@ -30,6 +30,10 @@ constexpr bool is_outcome_pending(ValveOutcome outcome) {
 }
 /// Returns the outcome that has followed ValveOutcome::kUnknown, or kNone.
 ValveOutcome get_late_outcome(ValveOutcome outcome);
+/// Returns the late outcome of `command` if it has one.
+ValveOutcome get_latest_outcome(const Command& command);
+/// True if the controller has confirmed `command`, also after ValveOutcome::kUnknown.
+bool has_been_applied(const Command& command);
 /// Returns the outcome of a command that had `current` when the pump learned `reported`. This
 /// defines the allowed transitions: a final state and the end of an opening never change.
 ValveOutcome advance_outcome(ValveOutcome current, ValveOutcome reported);

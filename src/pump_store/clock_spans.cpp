@@ -92,6 +92,12 @@ WallTime::duration ClockSteps::sum_steps_since(WallTime time,
   return largest;
 }
 
+bool ClockSteps::may_have_stepped(TimeRange times) const {
+  return std::ranges::count_if(spans_, [times](const Span& span) {
+           return span.times.begin <= times.end && times.begin < span.times.end;
+         }) > 1;
+}
+
 RecentTimes::RecentTimes(const Database& database, WallTime now, WallTime::duration duration)
     : periods_{{now - duration}} {
   ClockSpan later{read_host_boot(now), now, now};

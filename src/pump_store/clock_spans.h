@@ -29,6 +29,8 @@ class ClockSteps {
   /// back the clock reads some times twice. The result is then for the reading by the clock of
   /// `boot`, if there is one, and otherwise the largest.
   WallTime::duration sum_steps_since(WallTime time, const std::optional<HostBoot>& boot) const;
+  /// True if the clock may have stepped, or the host booted, between its readings of both ends.
+  bool may_have_stepped(TimeRange times) const;
 
  private:
   struct Span {

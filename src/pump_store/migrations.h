@@ -235,7 +235,8 @@ ALTER TABLE inbox_details ADD COLUMN previous_distance INTEGER;
 ALTER TABLE inbox_details ADD COLUMN checksum INTEGER;
 CREATE VIEW send_time_errors AS SELECT cursor, error_ms FROM inbox_details WHERE error_ms != 0;
 
-CREATE TABLE command_checksums (position INTEGER PRIMARY KEY, checksum INTEGER NOT NULL) STRICT;
+-- The same for each command. `requester` is Command::requester.
+CREATE TABLE command_details (position INTEGER PRIMARY KEY, requester BLOB, checksum INTEGER) STRICT;
 ALTER TABLE cursor_ranges ADD COLUMN checksum INTEGER;
 ALTER TABLE ranges ADD COLUMN first_origin_ms INTEGER;
 ALTER TABLE ranges ADD COLUMN last_origin_ms INTEGER;
@@ -260,10 +261,10 @@ CREATE TRIGGER inbox_deleted AFTER DELETE ON inbox BEGIN
   DELETE FROM inbox_details WHERE cursor = OLD.cursor;
 END;
 CREATE TRIGGER command_updated AFTER UPDATE ON commands BEGIN
-  DELETE FROM command_checksums WHERE position = OLD.position;
+  UPDATE command_details SET checksum = NULL WHERE position = OLD.position;
 END;
 CREATE TRIGGER command_deleted AFTER DELETE ON commands BEGIN
-  DELETE FROM command_checksums WHERE position = OLD.position;
+  DELETE FROM command_details WHERE position = OLD.position;
 END;
 CREATE TRIGGER cursor_range_updated AFTER UPDATE ON cursor_ranges
 WHEN NEW.checksum = OLD.checksum BEGIN

@@ -20,7 +20,7 @@ namespace {
 constexpr const char* kCommandColumns =
     "destination, stream, sequence, kind, payload, created_at_ms, state, valve_outcome, "
     "updated_at_ms, request_id";
-constexpr int kCommandChecksumColumn = 10;
+constexpr int kCommandChecksumColumn = 11;
 constexpr int kSettingsChecksumColumn = 5;
 
 bool is_reading(const InboxMessage& message) { return message.kind != MessageKind::kValve; }
@@ -39,9 +39,10 @@ template <typename... Values>
 Query start_command_query(const Database& database, std::string_view clauses,
                           const Values&... values) {
   return database.start_query(
-      fmt::format("SELECT {}, (SELECT checksum FROM command_checksums AS checksums "
-                  "WHERE checksums.position = commands.position) FROM commands {}",
-                  kCommandColumns, clauses),
+      fmt::format("SELECT {0}, (SELECT requester {1}), (SELECT checksum {1}) FROM commands {2}",
+                  kCommandColumns,
+                  "FROM command_details AS details WHERE details.position = commands.position",
+                  clauses),
       values...);
 }
 
@@ -58,6 +59,7 @@ std::vector<Command> query_commands(const Database& database, std::string_view c
                         .payload = Payload(row.get_blob(4, kMaxPayloadBytes)),
                         .created_at = row.get_time(5),
                         .request_id = std::string(to_string_view(row.get_blob(9))),
+                        .requester = std::string(to_string_view(row.get_blob(10))),
                         .state = row.get_integer<MessageState>(6),
                         .valve_outcome = row.get_integer<ValveOutcome>(7),
                         .updated_at = row.get_time(8)});
@@ -297,10 +299,11 @@ void SqlitePumpStore::upsert_command(const Command& command) {
       command.created_at, command.state, command.valve_outcome, command.updated_at,
       to_bytes(command.request_id));
   database_.execute_statement(
-      fmt::format("REPLACE INTO command_checksums SELECT position, row_checksum({}) FROM commands "
-                  "WHERE destination = ? AND stream = ? AND sequence = ?",
+      fmt::format("REPLACE INTO command_details SELECT position, nullif(?4, x''), "
+                  "row_checksum({}, nullif(?4, x'')) FROM commands "
+                  "WHERE destination = ?1 AND stream = ?2 AND sequence = ?3",
                   kCommandColumns),
-      command.destination, command.id.stream, command.id.sequence);
+      command.destination, command.id.stream, command.id.sequence, to_bytes(command.requester));
 }
 
 std::vector<ControllerRow> SqlitePumpStore::load_controllers() const {

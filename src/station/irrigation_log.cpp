@@ -1,26 +1,23 @@
 #include "station/irrigation_log.h"
 
-#include <deque>
-
-#include "core/transport/stream_series.h"
 #include "host/csv_text.h"
 #include "pump/controller_record.h"
 #include "pump/valve_status.h"
-#include "pump_store/system_wall_clock.h"
-#include "station/database_copy.h"
 #include "station/named_token.h"
 #include "station/pump_client.h"
 #include "station/time_text.h"
-#include "station/valve_attempt.h"
+#include "station/valve_reports.h"
 
 namespace fieldmesh::station {
 namespace {
 
-/// A report can wait in the controller's outbox after a status has given the outcome.
-constexpr std::chrono::hours kMaxReportLag{1};
 constexpr std::chrono::hours kMaxOpenExpiry{24};
-/// Between two pumps. A larger difference can only make an end `unknown`.
-constexpr std::chrono::minutes kMaxClockDifference{1};
+/// The rounding and the latency in the send time of a report that has not waited.
+constexpr std::chrono::seconds kMaxSendTimeError{2};
+/// A message that arrives this soon has had no full outbox before it.
+constexpr std::chrono::seconds kMaxTransitWithoutBacklog{10};
+/// Any outbox has room for more messages than this.
+constexpr std::size_t kMinOutboxCapacity = 256;
 /// No read transaction lasts for longer than this many commands take.
 constexpr std::size_t kCommandPageSize = 1000;
 
@@ -41,59 +38,46 @@ std::vector<CommandKey> read_command_keys(Query row) {
   return keys;
 }
 
-bool has_been_applied(const Command& command) {
-  const ValveOutcome outcome = get_latest_outcome(command);
-  return outcome == ValveOutcome::kApplied || is_end_of_opening(outcome);
+/// False if the times of `command` show that its report has waited, or that the clock has stepped.
+bool may_be_prompt(const StoredReport& report, const Command& command) {
+  const ValveCommandStatus status = make_valve_status(command);
+  const WallTime latest = status.command.action == ValveAction::kOpen
+                              ? std::min(status.updated_at, status.expires_at)
+                              : status.updated_at;
+  const auto time = report.get_send_time();
+  return time >= command.created_at - kMaxSendTimeError && time <= latest + kMaxSendTimeError;
 }
 
-/// The report that follows the one of an open in its controller's log.
-struct NextReport {
-  ValveReport report;
-  std::optional<WallTime> sent_at;
-  /// No message between the two is missing, so nothing else can have ended the opening.
-  bool is_contiguous = false;
-};
-
-std::optional<ValveReport> parse_report(const InboxMessage& message) {
-  return message.kind == MessageKind::kValve ? parse_valve_report(message.payload) : std::nullopt;
+/// True if the times of `command`, which is of the same pump, confirm the time of its report.
+bool is_prompt(const StoredReport& report, const Command& command) {
+  // The end of an opening overwrites the time of the first outcome.
+  return may_be_prompt(report, command) &&
+         (command.valve_outcome == ValveOutcome::kApplied ||
+          report.get_send_time() <= command.created_at + kMaxSendTimeError);
 }
 
-/// Calls `visit` with each message of `source` that arrived during `received`, until it is false.
-template <typename Visitor>
-void visit_messages(const Database& database, NodeId source, TimeRange received, Visitor visit) {
-  InboxFilter filter{.sources = {source}, .received = received, .max_count = 4};
-  for (;; filter.max_count = std::min<std::size_t>(4 * filter.max_count, kCommandPageSize)) {
-    const std::vector<StoredMessage> messages = query_inbox(database, filter);
-    for (const StoredMessage& stored : messages) {
-      if (!visit(stored.message)) return;
-    }
-    if (messages.size() < filter.max_count) return;
-    filter.advance_past(messages.back().message.cursor);
+/// True if `next`, which reports a command, has not waited for the controller's outbox.
+bool is_prompt_end(const StoredReport& start, const StoredReport& next) {
+  const InboxMessage& message = next.stored.message;
+  if (const auto command = next.pump->store.find_command(message.source, next.report.command_id)) {
+    if (is_prompt(next, *command)) return true;
+    if (!may_be_prompt(next, *command)) return false;
   }
+  return start.get_send_time() >= start.stored.received_at - kMaxTransitWithoutBacklog &&
+         message.id.sequence - start.stored.message.id.sequence < kMinOutboxCapacity;
 }
-
-struct PumpRecords {
-  explicit PumpRecords(const PumpDirectory& directory)
-      : database(open_migrated_database(directory)),
-        store(open_migrated_database(directory), clock) {}
-
-  SystemWallClock clock;
-  Database database;
-  SqlitePumpStore store;
-};
 
 /// Reads the opens of one pump. Their ends may also be recorded at the other `pumps`.
 class WateringReader {
  public:
-  WateringReader(const PumpDirectory& directory, const PumpRecords& records,
-                 const std::deque<PumpRecords>& pumps)
-      : directory_(directory), database_(records.database), store_(records.store), pumps_(pumps) {}
+  WateringReader(const PumpRecords& pump, const std::deque<PumpRecords>& pumps)
+      : pump_(pump), pumps_(pumps) {}
 
   /// Returns the next valve commands after `position` that were accepted during `times`.
   /// `controller` is kNoNode for all.
   std::vector<CommandKey> list_commands(std::int64_t position, NodeId controller,
                                         TimeRange times) const {
-    Query query = database_.start_query(
+    Query query = pump_.database.start_query(
         fmt::format(
             "SELECT position, destination, stream, sequence FROM commands WHERE position > ? "
             "AND kind = 1 AND created_at_ms >= ? AND created_at_ms < ? {} ORDER BY position LIMIT "
@@ -104,32 +88,52 @@ class WateringReader {
     return read_command_keys(std::move(query));
   }
 
-  /// Returns nullopt for a close, and for an open that has certainly not run.
-  std::optional<Watering> load_watering(const CommandKey& key) {
-    const std::optional<Command> open = store_.find_command(key.controller, key.id);
-    if (!open) return std::nullopt;
-    const ValveCommandStatus status = make_valve_status(*open);
-    if (status.command.action != ValveAction::kOpen || is_without_effect(status.state) ||
-        status.state == ValveCommandState::kDuplicate) {
-      return std::nullopt;
+  std::optional<Command> find_command(const CommandKey& key) const {
+    return pump_.store.find_command(key.controller, key.id);
+  }
+
+  /// `open` is this pump's copy of an open that may have run.
+  Watering load_watering(const Command& open) {
+    const std::chrono::seconds duration = make_valve_status(open).command.duration;
+    const bool has_elapsed = get_latest_outcome(open) == ValveOutcome::kElapsed;
+    const std::optional<StoredReport> start = find_applied_report(pump_, open);
+    bool is_start_exact = start && is_prompt(*start, open);
+    std::optional<StoredReport> next;
+    if (start && !(has_elapsed && is_start_exact))
+      next = find_next_report(*start, duration, pumps_);
+    // Only an unbroken log shows that another command has ended this opening.
+    if (next && next->report.command_id != open.id &&
+        (!next->is_contiguous || next->report.outcome != ValveOutcome::kApplied)) {
+      next.reset();
     }
-    const std::optional<InboxMessage> start = find_report(*open, ValveOutcome::kApplied);
-    const auto opened_at = start ? to_wall_time(start->sent_at) : std::nullopt;
-    Watering watering{.controller = key.controller,
-                      .message_id = key.id,
-                      .opened_at = opened_at.value_or(open->created_at),
-                      .is_exact = opened_at.has_value(),
-                      .requested_by = describe_requester(open->request_id)};
-    watering.closed_at = watering.opened_at + status.command.duration;
-    const ValveOutcome outcome = get_latest_outcome(*open);
-    if (outcome == ValveOutcome::kElapsed) {
-      watering.end_reason = "duration";
-    } else if (const auto next = start ? find_next_report(*start, *open, watering) : std::nullopt;
-               next && (next->is_contiguous || next->report.command_id == key.id)) {
-      end_by_report(watering, *next);
+    std::optional<WallTime::duration> interval;
+    if (next) interval = measure_interval(*start, *next);
+    const bool has_elapsed_report = next && next->report.outcome == ValveOutcome::kElapsed;
+    is_start_exact |= has_elapsed_report && interval && may_be_prompt(*start, open) &&
+                      std::chrono::abs(*interval - duration) <= kMaxSendTimeError;
+
+    Watering watering{
+        .controller = open.destination,
+        .message_id = open.id,
+        .opened_at = is_start_exact ? start->get_send_time().value() : open.created_at,
+        .is_exact = is_start_exact,
+        .end_reason = "duration",
+        .requested_by = describe_requester(open)};
+    watering.closed_at = watering.opened_at + duration;
+    if (has_elapsed || has_elapsed_report) return watering;
+    // A report is never earlier than its event.
+    if (interval && (is_start_exact || is_clock_steady(open, start->get_send_time().value())))
+      limit_end(watering, start->get_send_time().value() + *interval);
+    if (next && next->report.command_id != open.id && interval < duration &&
+        is_prompt_end(*start, *next)) {
+      watering.is_exact &= interval.has_value();
+      end_by_command(watering, next->report);
     } else {
-      end_without_report(watering, key, *open);
+      // A controller that has lost power reports the end only after its next boot.
+      watering.is_exact = false;
+      watering.end_reason = describe_inexact_end(open, next);
     }
+    if (!watering.is_exact) limit_end_by_commands(watering, open);
     return watering;
   }
 
@@ -138,54 +142,47 @@ class WateringReader {
     watering.closed_at = std::clamp(time, watering.opened_at, watering.closed_at);
   }
 
-  void end_by_report(Watering& watering, const NextReport& next) const {
-    const ValveReport& report = next.report;
-    if (report.outcome == ValveOutcome::kElapsed) {
-      watering.end_reason = "duration";
-      return;
-    }
-    if (report.outcome == ValveOutcome::kApplied && next.sent_at >= watering.closed_at) {
-      watering.end_reason = "unknown";  // A full outbox has delayed this report, or dropped one.
-      watering.is_exact = false;
-      return;
-    }
-    // A controller that has lost power reports the end only after its next boot.
-    watering.is_exact &= next.sent_at && report.outcome == ValveOutcome::kApplied;
-    limit_end(watering, next.sent_at.value_or(watering.closed_at));
-    if (report.outcome != ValveOutcome::kApplied) {
-      watering.end_reason = report.outcome == ValveOutcome::kInterrupted ? "restart" : "failsafe";
-      return;
-    }
+  bool is_clock_steady(const Command& open, WallTime time) const {
+    return time >= open.created_at - kMaxSendTimeError &&
+           !pump_.clock_steps.may_have_stepped({open.created_at, time});
+  }
+
+  void end_by_command(Watering& watering, const ValveReport& report) const {
     watering.end_reason = report.action == ValveAction::kOpen ? "replaced" : "close";
     watering.ended_by = "unknown";
     for (const PumpRecords& pump : pumps_) {
       if (const auto command = pump.store.find_command(watering.controller, report.command_id))
-        watering.ended_by = describe_requester(command->request_id);
+        watering.ended_by = describe_requester(*command);
     }
   }
 
-  /// The stored outcome does not tell a fail-safe from a close whose report is missing.
-  void end_without_report(Watering& watering, const CommandKey& key, const Command& open) {
+  std::string_view describe_inexact_end(const Command& open,
+                                        const std::optional<StoredReport>& next) {
+    if (next && next->report.command_id == open.id)
+      return next->report.outcome == ValveOutcome::kInterrupted ? "restart" : "failsafe";
     const ValveOutcome outcome = get_latest_outcome(open);
-    watering.is_exact = false;
-    watering.end_reason = outcome == ValveOutcome::kInterrupted ? "restart" : "unknown";
-    if (is_end_of_opening(outcome)) {
-      limit_end(watering, open.updated_at);
-    } else if (const auto next = find_next_applied_command(key)) {
-      limit_end(watering, next->updated_at);
-    } else if (now_ < watering.closed_at && is_running(key)) {
-      watering.end_reason = "running";
-    }
+    if (outcome == ValveOutcome::kInterrupted) return "restart";
+    // The stored outcome does not tell a fail-safe from a close whose report is missing.
+    const bool has_ended = next || is_end_of_opening(outcome) || find_next_applied_command(open);
+    return !has_ended && is_running(open) ? "running" : "unknown";
+  }
+
+  /// The pump has learned of the end, or of a later command, only after the opening had ended.
+  void limit_end_by_commands(Watering& watering, const Command& open) const {
+    const std::optional<Command> witness =
+        is_end_of_opening(get_latest_outcome(open)) ? open : find_next_applied_command(open);
+    if (witness && is_clock_steady(open, witness->updated_at))
+      limit_end(watering, witness->updated_at);
   }
 
   /// A disk shows only that the valve was open, so the daemon must confirm that it still is.
-  bool is_running(const CommandKey& key) {
-    const auto row = store_.find_controller(key.controller);
+  bool is_running(const Command& open) {
+    const auto row = pump_.store.find_controller(open.destination);
     const auto opening = row ? parse_controller_row(*row).valve.opening : std::nullopt;
-    if (!opening || opening->command_id != key.id || is_daemon_down_) return false;
+    if (!opening || opening->command_id != open.id || is_daemon_down_) return false;
     try {
-      if (!daemon_) daemon_.emplace(directory_);
-      const Json request{{"method", "valve_status"}, {"controller", key.controller}};
+      if (!daemon_) daemon_.emplace(pump_.directory);
+      const Json request{{"method", "valve_status"}, {"controller", open.destination}};
       return daemon_->call_method(request).at("valve_state").at("position") == "open";
     } catch (const ServiceError&) {
       is_daemon_down_ = true;
@@ -193,69 +190,50 @@ class WateringReader {
     }
   }
 
-  std::optional<Command> find_next_applied_command(CommandKey key) const {
-    for (;;) {
-      const auto keys = read_command_keys(database_.start_query(
-          "SELECT position, destination, stream, sequence FROM commands WHERE destination = ? AND "
-          "kind = 1 AND position > ? ORDER BY position LIMIT 1",
-          key.controller, key.position));
+  std::optional<Command> find_next_applied_command(const Command& open) const {
+    for (MessageId id = open.id;;) {
+      const auto keys = read_command_keys(pump_.database.start_query(
+          "SELECT position, destination, stream, sequence FROM commands WHERE destination = ?1 AND "
+          "kind = 1 AND position > (SELECT position FROM commands WHERE destination = ?1 AND "
+          "stream = ?2 AND sequence = ?3) ORDER BY position LIMIT 1",
+          open.destination, id.stream, id.sequence));
       if (keys.empty()) return std::nullopt;
-      key = keys.front();
-      if (auto command = store_.find_command(key.controller, key.id);
-          command && has_been_applied(*command))
+      id = keys.front().id;
+      if (auto command = find_command(keys.front()); command && has_been_applied(*command))
         return command;
     }
   }
 
-  /// Returns the message in which the controller has logged `outcome` for `command`.
-  std::optional<InboxMessage> find_report(const Command& command, ValveOutcome outcome) const {
-    const auto [first, last] = std::minmax(command.created_at, command.updated_at);
-    std::optional<InboxMessage> match;
-    visit_messages(database_, command.destination, {first, last + kMaxReportLag},
-                   [&](const InboxMessage& message) {
-                     const auto report = parse_report(message);
-                     if (report && report->command_id == command.id && report->outcome == outcome)
-                       match = message;
-                     return !match;
-                   });
-    return match;
-  }
-
-  /// `start` is the report of `open`. A standby or a temporary pump may hold the later messages.
-  std::optional<NextReport> find_next_report(const InboxMessage& start, const Command& open,
-                                             const Watering& watering) const {
-    std::map<SequenceNumber, InboxMessage> messages;
-    const TimeRange received{std::min(open.created_at, open.updated_at) - kMaxClockDifference};
-    for (const PumpRecords& pump : pumps_) {
-      visit_messages(pump.database, start.source, received, [&](const InboxMessage& message) {
-        if (to_wall_time(message.sent_at) > watering.closed_at + kMaxReportLag) return false;
-        if (message.id.sequence <= start.id.sequence) return true;
-        messages.emplace(message.id.sequence, message);
-        return message.kind != MessageKind::kValve;
-      });
-    }
-    std::size_t message_count = 0;
-    for (const auto& [sequence, message] : messages) {
-      if (is_same_series(message.id.stream, start.id.stream)) ++message_count;
-      const auto report = parse_report(message);
-      if (!report || !report->is_applied()) continue;
-      // A failed write repeats the report of the open.
-      if (report->command_id == open.id && report->outcome == ValveOutcome::kApplied) continue;
-      const bool is_command = report->outcome == ValveOutcome::kApplied;
-      return NextReport{*report, to_wall_time(message.sent_at),
-                        is_command && message_count == sequence - start.id.sequence};
-    }
-    return std::nullopt;
-  }
-
-  const PumpDirectory& directory_;
-  const Database& database_;
-  const SqlitePumpStore& store_;
+  const PumpRecords& pump_;
   const std::deque<PumpRecords>& pumps_;
   std::optional<PumpClient> daemon_;
   bool is_daemon_down_ = false;
-  WallTime now_ = get_system_time();
 };
+
+/// Returns the copy that knows most. Returns nullopt for a close, and for an open that a directory
+/// proves not to have run.
+std::optional<Watering> merge_copies(std::deque<WateringReader>& readers, const CommandKey& key) {
+  std::optional<Watering> best;
+  std::tuple<bool, bool, bool, WallTime::duration> best_rank;
+  bool is_refuted = false;
+  for (WateringReader& reader : readers) {
+    const std::optional<Command> command = reader.find_command(key);
+    if (!command) continue;
+    const ValveCommandStatus status = make_valve_status(*command);
+    if (status.command.action != ValveAction::kOpen) return std::nullopt;
+    if (is_without_effect(status.state)) {
+      is_refuted = true;
+      continue;
+    }
+    Watering copy = reader.load_watering(*command);
+    const std::tuple rank(has_been_applied(*command), copy.is_exact, copy.end_reason != "unknown",
+                          copy.opened_at - copy.closed_at);
+    if (best && rank <= best_rank) continue;
+    best = std::move(copy);
+    best_rank = rank;
+  }
+  return is_refuted && !std::get<0>(best_rank) ? std::nullopt : best;
+}
 
 double get_minutes(const Watering& watering) {
   return std::chrono::duration<double, std::ratio<60>>(watering.closed_at - watering.opened_at)
@@ -270,34 +248,25 @@ std::string_view get_block_name(const Watering& watering, const SiteIndex& sites
   return site->block;
 }
 
-std::vector<Watering> read_waterings(WateringReader reader, const SiteIndex& sites,
-                                     const ReadingQuery& query, std::size_t max_count) {
+/// Calls `visit` with each valve command of `reader` that `query` may select.
+template <typename Visitor>
+void visit_commands(const WateringReader& reader, const ReadingQuery& query, Visitor visit) {
   const TimeRange times = query.filter.received.value_or(TimeRange{});
   // A report's time can precede the acceptance by its error.
   const TimeRange accepted{times.begin - kMaxOpenExpiry,
                            std::min(times.end, WallTime::max() - 1min) + 1min};
-  const std::set<NodeId> controllers = query.site ? query.site->devices : std::set{kNoNode};
-
-  std::vector<Watering> waterings;
-  for (const NodeId controller : controllers) {
+  for (const NodeId controller : query.site ? query.site->devices : std::set{kNoNode}) {
     for (auto keys = reader.list_commands(0, controller, accepted); !keys.empty();
          keys = reader.list_commands(keys.back().position, controller, accepted)) {
-      for (const CommandKey& key : keys) {
-        std::optional<Watering> watering = reader.load_watering(key);
-        if (!watering || !times.contains_time(watering->opened_at) ||
-            (query.site &&
-             sites.find_installation(key.controller, watering->opened_at).key != query.site->key)) {
-          continue;
-        }
-        if (waterings.size() == max_count)
-          throw ServiceError(kBadRequest,
-                             "more than {} waterings match; select a site or a shorter period",
-                             max_count);
-        waterings.push_back(*std::move(watering));
-      }
+      std::ranges::for_each(keys, visit);
     }
   }
-  return waterings;
+}
+
+bool is_selected(const Watering& watering, const ReadingQuery& query, const SiteIndex& sites) {
+  return query.filter.received.value_or(TimeRange{}).contains_time(watering.opened_at) &&
+         (!query.site ||
+          sites.find_installation(watering.controller, watering.opened_at).key == query.site->key);
 }
 
 }  // namespace
@@ -310,13 +279,27 @@ std::vector<Watering> query_waterings(std::span<const PumpDirectory> directories
       throw ServiceError(kBadRequest, "unknown parameter {}", name);
   }
   const std::deque<PumpRecords> pumps(directories.begin(), directories.end());
+  std::deque<WateringReader> readers;
+  for (const PumpRecords& pump : pumps) readers.emplace_back(pump, pumps);
   std::vector<Watering> waterings;
+  std::set<std::pair<NodeId, MessageId>> visited_keys;
   for (std::size_t index = 0; index < pumps.size(); ++index) {
     const ReadingQuery query = parse_reading_query(parameters, sites, pumps[index].database);
-    std::ranges::move(
-        read_waterings({directories[index], pumps[index], pumps}, sites, query, max_count),
-        std::back_inserter(waterings));
+    visit_commands(readers[index], query, [&](const CommandKey& key) {
+      if (pumps.size() > 1 && !visited_keys.emplace(key.controller, key.id).second) return;
+      std::optional<Watering> watering = merge_copies(readers, key);
+      if (!watering || !is_selected(*watering, query, sites)) return;
+      if (waterings.size() == max_count) {
+        throw ServiceError(kBadRequest,
+                           "more than {} waterings match; select a site or a shorter period",
+                           max_count);
+      }
+      waterings.push_back(*std::move(watering));
+    });
   }
+  std::ranges::sort(waterings, {}, [](const Watering& watering) {
+    return std::tuple(watering.opened_at, watering.controller, watering.message_id);
+  });
   return waterings;
 }
 

@@ -10,7 +10,7 @@ struct Watering {
   NodeId controller{};
   MessageId message_id;
   WallTime opened_at;
-  /// The planned end while it is running.
+  /// On the clock of `opened_at`. It is the planned end while the valve is open.
   WallTime closed_at;
   /// If false, the valve was open at most for this long, and around these times.
   bool is_exact = true;
@@ -20,9 +20,8 @@ struct Watering {
   std::string ended_by;
 };
 
-/// `parameters` are `site`, `from` and `to`, which select by the time of opening. Returns the
-/// waterings of each directory and controller in order of acceptance. Throws if one directory has
-/// more than `max_count`.
+/// `parameters` are `site`, `from` and `to`, which select by the time of opening. Returns each
+/// open once, in order of that time. Throws if there are more than `max_count`.
 std::vector<Watering> query_waterings(std::span<const PumpDirectory> directories,
                                       const SiteIndex& sites, const QueryParameters& parameters,
                                       std::size_t max_count = SIZE_MAX);

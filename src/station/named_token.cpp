@@ -140,9 +140,13 @@ void add_holder_name(const TokenHolder& holder, Json& request) {
     throw ServiceError(kBadRequest, "with a named token, id must have 1 to {} bytes",
                        kMaxHolderRequestIdBytes);
   request["request_id"] = id + kHolderSeparator + holder.name;
+  if (request.at("method") != "send") request["requester"] = "token " + holder.name;
 }
 
-std::string describe_requester(std::string_view request_id) {
+std::string describe_requester(const Command& command) {
+  if (!command.requester.empty()) return command.requester;
+  // Version 0.4.0 has stored the requester only as a part of the request id.
+  std::string_view request_id = command.request_id;
   if (const std::size_t index = request_id.rfind(kHolderSeparator);
       index != std::string_view::npos) {
     const std::string_view rest = request_id.substr(index + 1);

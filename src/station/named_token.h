@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "pump/pump_store.h"
 #include "station/command_parser.h"
 #include "station/site_index.h"
 
@@ -33,9 +34,9 @@ class NamedTokens {
 
 /// Throws `forbidden` unless the command's holder may send it.
 void check_token_scope(const StationCommand& command, const SiteIndex& sites);
-/// Appends the holder's name to the request id, which is then stored with the command.
+/// Names the holder as the requester, and in the request id, so that each holder has its own ids.
 void add_holder_name(const TokenHolder& holder, Json& request);
-/// Returns "token NAME", "program NAME" or "operator" for the command with `request_id`.
-std::string describe_requester(std::string_view request_id);
+/// Returns "token NAME", "program NAME" or "operator" for a valve command.
+std::string describe_requester(const Command& command);
 
 }  // namespace fieldmesh::station

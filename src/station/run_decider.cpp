@@ -1,7 +1,7 @@
 #include "station/run_decider.h"
 
 #include "pump/controller_record.h"
-#include "pump/valve_status.h"
+#include "pump/valve_position.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -99,14 +99,11 @@ bool RunDecider::has_complete_history(const RunBatch& batch, NodeId controller) 
 std::vector<Command> RunDecider::load_history(NodeId controller,
                                               const std::string& first_request_id) const {
   if (!snapshot_.has_request(first_request_id)) return {};
-  for (std::size_t count = 2;; count *= 8) {
-    std::vector<Command> commands = snapshot_.store.list_valve_commands(controller, count);
-    const auto first = std::ranges::find(commands, first_request_id, &Command::request_id);
-    if (first == commands.end() && commands.size() == count) continue;
-    if (first != commands.end()) commands.erase(first + 1, commands.end());
-    std::ranges::reverse(commands);
-    return commands;
-  }
+  std::vector<Command> commands = list_commands_back_to(
+      snapshot_.store, controller,
+      [&](const Command& command) { return command.request_id == first_request_id; });
+  std::ranges::reverse(commands);
+  return commands;
 }
 
 }  // namespace fieldmesh::station

@@ -12,6 +12,7 @@ Json encode_run_command(const RunCommand& planned, const ProgramRun& run, const 
   Json request{{"method", "valve_close"},
                {"controller", planned.controller},
                {"request_id", planned.request_id},
+               {"requester", "program " + run.program_name},
                {"run_elapsed_ms", elapsed.count()}};
   if (planned.command.action == ValveAction::kClose) return request;
   request.update({{"method", "valve_open"},

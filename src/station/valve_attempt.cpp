@@ -36,7 +36,7 @@ BatchHistory scan_history(std::string_view batch_prefix, std::span<const Command
     const ValveOutcome outcome = get_latest_outcome(command);
     const bool is_open = status.command.action == ValveAction::kOpen;
     const bool is_own = command.request_id.starts_with(batch_prefix);
-    const bool is_applied = outcome == ValveOutcome::kApplied || is_end_of_opening(outcome);
+    const bool is_applied = has_been_applied(command);
     if (is_own && is_open) {
       history = {&command, history.has_interruption || outcome == ValveOutcome::kInterrupted};
       ++assessment.attempt_count;
@@ -73,11 +73,6 @@ WateringResult classify_open(const Command& open, ValveAssessment& assessment) {
 }
 
 }  // namespace
-
-ValveOutcome get_latest_outcome(const Command& command) {
-  const ValveOutcome late_outcome = get_late_outcome(command.valve_outcome);
-  return late_outcome == ValveOutcome::kNone ? command.valve_outcome : late_outcome;
-}
 
 std::string make_batch_prefix(const ProgramRun& run, std::size_t batch_index) {
   return fmt::format("{}{}/", run.request_prefix, batch_index);

@@ -23,9 +23,6 @@ struct ValveAssessment {
   std::size_t attempt_count = 0;
 };
 
-/// Returns the late outcome of `command` if it has one.
-ValveOutcome get_latest_outcome(const Command& command);
-
 /// Starts the request id of each command of one batch.
 std::string make_batch_prefix(const ProgramRun& run, std::size_t batch_index);
 
