@@ -9,13 +9,13 @@
 | Merged with a backup, it listed an open that had expired. | The merge saw only the rows that existed. | It compares each directory's copy of the command. |
 | Over HTTP it was in order of acceptance. | Only the command line merged and sorted. | `query_waterings()` does both. |
 | The id `program/orchard/1` was exported as `program orchard`, and a token's cancel as `operator`. | The requester was parsed from the request id, which a cancel's close lacks. | `command_details.requester`. Only the commands of 0.4.0 are still parsed. |
-| A controller's rollback changed `closed_by` to `restart`. | The old disk reports its opening as interrupted. | The pump ignores that if it has found the rollback, and a later command had been applied before it. |
+| A controller's rollback changed `closed_by` to `restart`. | The old disk reports its opening as interrupted. | The pump ignores that if a status has shown the end of that opening, or a later command was applied before the rollback. |
 | After a step forward, `closes_us` preceded the real end. | It was a wall time that nothing updated. | The pump shifts it by each step. |
 | 200 waterings took 4 to 9 s in two years of history. | The search for the next report had no upper bound. | It starts at the first report's cursor, and is bounded at other pumps. |
 
 **Rejected.** Ignoring every end of an opening after a later applied command: a status overtakes the reports, so that would lose the true `restart` and `duration` behind a backlog.
 A flag in a report that has waited: it would be exact, but says nothing about the stored reports of 0.4.0.
 
-**What remains.** A report that waits for a full outbox passes as exact if the command's status was lost for as long. A rollback that removes no delivered message goes unnoticed, and can still set `closed_by`.
+**What remains.** A report that waits for a full outbox passes as exact if the command's status was lost for as long. If the controller's disk loses the end of an opening that its pump has not seen either, the end is a `restart`.
 
 **Tests.** `test_irrigation_export.py` and `OpeningEndTest`.

@@ -81,11 +81,10 @@ void ValveSession::handle_contact() {
 }
 
 bool ValveSession::is_from_outdated_disk(const ValveReport& report) const {
+  if (report.outcome != ValveOutcome::kInterrupted) return false;
+  if (report.command_id == ended_opening_id_) return true;
   const bool is_loss_undated = record_->has_lost_movements;
-  if (report.outcome != ValveOutcome::kInterrupted ||
-      (!is_loss_undated && record_->disk_lost_at == WallTime{})) {
-    return false;
-  }
+  if (!is_loss_undated && record_->disk_lost_at == WallTime{}) return false;
   std::optional<ValveCommandStatus> next;
   try_store_access(
       [&] { next = writes_.find_next_applied_command(controller_, report.command_id); });
@@ -139,6 +138,10 @@ void ValveSession::handle_closed_version(ValveVersion version, std::uint16_t cou
 
 void ValveSession::observe_valve(const ValveStatus& status, const StateDigest& state) {
   ValveObservation& observation = record_->valve;
+  if (observation.opening && observation.version.boot == status.version.boot &&
+      !(status.is_open() && status.opening->command_id == observation.opening->command_id)) {
+    ended_opening_id_ = observation.opening->command_id;
+  }
   observation.version = status.version;
   observation.observed_at = context_.get_contact_time();
   if (!status.is_open()) {

@@ -57,8 +57,7 @@ class ValveSession {
   void send_query(ValveQueryLimiter& limiter);
 
  private:
-  /// True for the end of an opening that a later command had ended before the controller started
-  /// with an older disk.
+  /// True if a restart has interrupted an opening only according to a disk that lacks its end.
   bool is_from_outdated_disk(const ValveReport& report) const;
   /// Stores `status`, and compares it with the stored commands unless one is under way.
   void observe_valve(const ValveStatus& status, const StateDigest& state);
@@ -80,6 +79,8 @@ class ValveSession {
   /// When the request was sent whose round trip was measured last.
   std::optional<Instant> last_asked_at_;
   std::optional<Instant> contact_at_;
+  /// The last opening that a status of its own boot has shown as ended.
+  std::optional<MessageId> ended_opening_id_;
   /// UpHeader::counter of the latest observation in this session.
   std::uint16_t status_counter_ = 0;
   /// False while the controller's segments may be from before this boot of the pump.

@@ -158,10 +158,15 @@ class WateringReader {
 
   std::string_view describe_inexact_end(const Command& open,
                                         const std::optional<StoredReport>& next) {
-    if (next && next->report.command_id == open.id)
-      return next->report.outcome == ValveOutcome::kInterrupted ? "restart" : "failsafe";
+    const ValveOutcome reported =
+        next && next->report.command_id == open.id ? next->report.outcome : ValveOutcome::kNone;
+    if (reported == ValveOutcome::kAbandoned) return "failsafe";
+    // A pump that has the report has also checked it, and stored the outcome if it is credible.
     const ValveOutcome outcome = get_latest_outcome(open);
-    if (outcome == ValveOutcome::kInterrupted) return "restart";
+    if (outcome == ValveOutcome::kInterrupted ||
+        (reported == ValveOutcome::kInterrupted && next->pump != &pump_)) {
+      return "restart";
+    }
     // The stored outcome does not tell a fail-safe from a close whose report is missing.
     const bool has_ended = next || is_end_of_opening(outcome) || find_next_applied_command(open);
     return !has_ended && is_running(open) ? "running" : "unknown";

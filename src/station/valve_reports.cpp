@@ -53,10 +53,10 @@ class NextReportSearch {
       if (is_too_late(candidate)) return false;
       const MessageId id = stored.message.id;
       if (id.sequence <= start_id.sequence) return true;
-      if (is_same_series(id.stream, start_id.stream)) sequences_.insert(id.sequence);
+      if (is_in_series(candidate)) sequences_.insert(id.sequence);
       // A failed write repeats the report of the open.
       if (!report || is_applied_report(report, start_.report.command_id)) return true;
-      if (!next_ || id.sequence < next_->stored.message.id.sequence) next_ = candidate;
+      if (!next_ || get_rank(candidate) < get_rank(*next_)) next_ = candidate;
       return false;
     });
   }
@@ -66,11 +66,18 @@ class NextReportSearch {
     if (!next) return next;
     const SequenceNumber end = next->stored.message.id.sequence;
     const std::size_t count = std::distance(sequences_.begin(), sequences_.upper_bound(end));
-    next->is_contiguous = count == end - start_.stored.message.id.sequence;
+    next->is_contiguous = is_in_series(*next) && count == end - start_.stored.message.id.sequence;
     return next;
   }
 
  private:
+  bool is_in_series(const StoredReport& report) const {
+    return is_same_series(report.stored.message.id.stream, start_.stored.message.id.stream);
+  }
+  /// After a rollback, a later series has the same sequence numbers.
+  std::pair<bool, SequenceNumber> get_rank(const StoredReport& report) const {
+    return {!is_in_series(report), report.stored.message.id.sequence};
+  }
   bool is_too_late(const StoredReport& candidate) const {
     const auto get_time = [](const StoredReport& report) {
       return report.get_send_time().value_or(report.stored.received_at);

@@ -19,6 +19,19 @@ TEST_F(OpeningEndTest, OlderDiskDoesNotInterruptAnOpeningThatACommandHasEnded) {
   }
 }
 
+TEST_F(OpeningEndTest, RestartDoesNotInterruptAnOpeningWhoseCloseTheFlashHasRefused) {
+  const MessageId open = open_valve(1h);
+  run_for(10s);
+  controller.disk.flash.inject_io_errors(0, UINT32_MAX);
+  const MessageId close = close_valve();
+  run_for(10s);
+  controller.disk.flash.inject_io_errors(0, 0);
+  controller.restart_node();
+  run_for(3min);
+  EXPECT_EQ(get_status(close).outcome, ValveOutcome::kApplied);
+  EXPECT_NE(get_status(open).outcome, ValveOutcome::kInterrupted);
+}
+
 TEST_F(OpeningEndTest, OlderDiskInterruptsTheRunningOpening) {
   const MessageId open = open_valve(1h);
   run_for(10s);

@@ -47,22 +47,11 @@ void write_csv(Reader&& reader, const SiteIndex& sites, const ExportCodecs& code
   }
 }
 
-/// Of several copies of one open, the first that knows its end counts.
 void write_irrigation_csv(const std::vector<PumpDirectory>& directories, const SiteIndex& sites,
                           const QueryParameters& parameters) {
-  std::map<std::tuple<NodeId, StreamId, SequenceNumber>, Watering> copies;
-  for (const Watering& watering : query_waterings(directories, sites, parameters)) {
-    Watering& copy = copies
-                         .try_emplace({watering.controller, watering.message_id.stream,
-                                       watering.message_id.sequence},
-                                      watering)
-                         .first->second;
-    if (copy.end_reason == "unknown") copy = watering;
-  }
-  std::multimap<WallTime, const Watering*> waterings;
-  for (const auto& [key, watering] : copies) waterings.emplace(watering.opened_at, &watering);
+  const std::vector<Watering> waterings = query_waterings(directories, sites, parameters);
   std::cout << kWateringCsvHeader;
-  for (const auto& [time, watering] : waterings) std::cout << format_watering_row(*watering, sites);
+  for (const Watering& watering : waterings) std::cout << format_watering_row(watering, sites);
   std::cout << std::flush;
 }
 
