@@ -5,6 +5,7 @@
 #include "core/mesh.h"
 #include "core/node.h"
 #include "core/storage/page_map.h"
+#include "core/transport/state_confirmation.h"
 #include "core/transport/transport_context.h"
 
 namespace fieldmesh {
@@ -83,11 +84,16 @@ class BasicNode : public Node, private NetworkClient {
   bool merge_segment(NodeId destination, ByteBuffer<kMaxSegmentBytes>& segment) final {
     return transport_.merge_segment(destination, segment);
   }
+  bool combine_segments(Segment& source, Segment& target) final {
+    return move_confirmations(source, target);
+  }
   void handle_receipt(NodeId origin, const Receipt& receipt) final {
     transport_.handle_receipt(origin, receipt);
   }
   void handle_state_change() final { transport_.handle_state_change(); }
-  void handle_key_adoption() final { transport_.handle_key_adoption(); }
+  void handle_key_adoption(bool is_awaiting_final_key) final {
+    transport_.handle_key_adoption(is_awaiting_final_key);
+  }
 
   Identity identity_;
   PageMap pages_;

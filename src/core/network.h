@@ -105,11 +105,18 @@ class NetworkClient {
   /// Shows a segment that the node relays to the pump `destination`. Returns true if the client
   /// takes over its content. Otherwise `segment` travels on, with any changes.
   virtual bool merge_segment(NodeId destination, ByteBuffer<kMaxSegmentBytes>& segment) = 0;
+  /// Shows two expedited segments that wait in the queue for the same destination. The client may
+  /// move content from `source` to `target`, and returns true if `source` has none left.
+  virtual bool combine_segments(ByteBuffer<kMaxSegmentBytes>& /*source*/,
+                                ByteBuffer<kMaxSegmentBytes>& /*target*/) {
+    return false;
+  }
   virtual void handle_receipt(NodeId origin, const Receipt& receipt) = 0;
   /// The RevocationLog's state has changed.
   virtual void handle_state_change() = 0;
-  /// The node has adopted a key of that state, possibly in place of another.
-  virtual void handle_key_adoption() {}
+  /// The node has adopted a key of that state, possibly in place of another. If
+  /// `is_awaiting_final_key`, the order names a key that will replace it.
+  virtual void handle_key_adoption(bool /*is_awaiting_final_key*/) {}
 
  protected:
   ~NetworkClient() = default;

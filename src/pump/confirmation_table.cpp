@@ -51,21 +51,6 @@ const TableEntry* find_table_entry(const ConfirmationTable& table, NodeId id) {
   return entry != table.end() && entry->id == id ? &*entry : nullptr;
 }
 
-void append_varint(ByteVector& bytes, std::uint32_t value) {
-  for (; value >= 0x80; value >>= 7U) bytes.push_back(static_cast<std::uint8_t>(value | 0x80U));
-  bytes.push_back(static_cast<std::uint8_t>(value));
-}
-
-std::uint32_t read_varint(Reader& reader) {
-  std::uint32_t value = 0;
-  for (unsigned shift = 0; shift < 32; shift += 7) {
-    const std::uint32_t byte = reader.read_u8();
-    value |= (byte & 0x7FU) << shift;
-    if (byte < 0x80) break;
-  }
-  return value;
-}
-
 ByteVector encode_table_changes(const ConfirmationTable& base, const ConfirmationTable& target) {
   std::vector<TableChange> changes;
   auto old_entry = base.begin();

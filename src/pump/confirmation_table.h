@@ -39,8 +39,4 @@ ByteVector encode_table_changes(const ConfirmationTable& base, const Confirmatio
 [[nodiscard]] std::optional<ConfirmationTable> apply_table_changes(const ConfirmationTable& base,
                                                                    ByteView changes);
 
-/// LEB128.
-void append_varint(ByteVector& bytes, std::uint32_t value);
-std::uint32_t read_varint(Reader& reader);
-
 }  // namespace fieldmesh

@@ -6,14 +6,21 @@ namespace fieldmesh {
 namespace {
 
 /// How often the pump checks whether the last awaited controller has confirmed a new state.
-constexpr Duration kConfirmationPollInterval = 20ms;
-/// Merged confirmations are not repeated, so the pump asks the controllers that they have left out.
-/// Each wait is longer by this many frame times, as are the relays' holds and the round trips.
-constexpr int kSolicitationFrameTimes = 400;
-constexpr Duration kFirstSolicitationTimeout = 1600ms;
+constexpr Duration kConfirmationPollInterval = 10ms;
+/// It counts all of them this often.
+constexpr Duration kCountIntervalPerController = 20us;
+/// Batches are not repeated, so the pump pings the controllers that they have left out, once the
+/// awaited count has not fallen by an eighth for this many frame times. The more pings that takes,
+/// the longer it waits for a batch that is only late.
+constexpr int kMinStallFrameTimes = 100;
+constexpr int kStallFrameTimesPerController = 8;
+constexpr int kMaxStallFrameTimes = 1200;
+/// A ping and its reply take up to the sum of these two, and each round waits that much longer.
 constexpr Duration kSolicitationTimeout = 600ms;
+constexpr int kSolicitationFrameTimes = 400;
 /// More unconfirmed controllers than this have not received the key yet, or are cut off.
-constexpr std::size_t kMaxSolicitedCount = 128;
+constexpr std::size_t kMaxSolicitedCount = 512;
+constexpr std::size_t kMaxRoundPingCount = 128;
 constexpr unsigned kMaxSolicitationRoundCount = 8;
 /// By then, each controller has confirmed in a reading.
 constexpr Duration kMaxSolicitationTime = 31s;
@@ -22,7 +29,8 @@ constexpr Duration kMaxSolicitationTime = 31s;
 
 void ConfirmationTracker::handle_state_change() {
   const Instant now = context_.clock.get_time();
-  solicit_at_ = now + kFirstSolicitationTimeout + get_stall_time();
+  solicit_at_ = now + get_solicitation_timeout() / 2;
+  progress_count_ = SIZE_MAX;
   solicit_until_ = now + kMaxSolicitationTime;
   solicitation_count_ = 0;
 }
@@ -45,41 +53,49 @@ void ConfirmationTracker::select_awaited(const ConfirmationTable& table,
                  : kNever;
 }
 
+Duration ConfirmationTracker::get_solicitation_timeout() const {
+  return kSolicitationTimeout + kSolicitationFrameTimes * context_.network.get_frame_time();
+}
+
 Duration ConfirmationTracker::get_stall_time() const {
-  return kSolicitationFrameTimes * context_.network.get_frame_time();
+  const auto frame_count = std::min<std::size_t>(
+      kMinStallFrameTimes + kStallFrameTimesPerController * awaited_ids_.size(),
+      kMaxStallFrameTimes);
+  return static_cast<int>(frame_count) * context_.network.get_frame_time();
 }
 
 bool ConfirmationTracker::run_timers() {
   const Instant now = context_.clock.get_time();
   if (now < poll_at_) return false;
   poll_at_ = now + kConfirmationPollInterval;
-  // A few awaited controllers are all checked, and otherwise only as many as have confirmed.
   const auto is_done = std::not_fn(std::cref(source_.is_confirmation_due));
-  const std::size_t previous_count = awaited_ids_.size();
-  if (previous_count <= 4 * kMaxSolicitedCount || now >= solicit_at_)
-    std::erase_if(awaited_ids_, is_done);
   while (!awaited_ids_.empty() && is_done(awaited_ids_.back())) awaited_ids_.pop_back();
+  if (now >= count_at_) {
+    std::erase_if(awaited_ids_, is_done);
+    count_at_ = now + kCountIntervalPerController * static_cast<int>(awaited_ids_.size());
+  }
   if (awaited_ids_.empty()) {
     poll_at_ = kNever;
     return true;
   }
-  if (solicitation_count_ == 0 && previous_count - awaited_ids_.size() > awaited_ids_.size() / 8)
-    solicit_at_ = std::max(solicit_at_, now + get_stall_time());
-  if (now >= solicit_at_) solicit_confirmations(now);
+  if (awaited_ids_.size() < progress_count_ - progress_count_ / 8) {
+    progress_count_ = awaited_ids_.size();
+    progress_at_ = now;
+  }
+  if (now >= std::max(solicit_at_, progress_at_ + get_stall_time())) solicit_confirmations(now);
+  if (solicitation_count_ == kMaxSolicitationRoundCount || now > solicit_until_)
+    solicit_at_ = kNever;
   return false;
 }
 
 void ConfirmationTracker::solicit_confirmations(Instant now) {
-  if (awaited_ids_.size() > kMaxSolicitedCount) {
-    solicit_at_ = now + get_stall_time();
-  } else {
-    const auto first_unsent = std::ranges::find_if_not(awaited_ids_, source_.solicit_confirmation);
-    std::rotate(awaited_ids_.begin(), first_unsent, awaited_ids_.end());
-    solicit_at_ = now + compute_backoff(kSolicitationTimeout + get_stall_time(),
-                                        solicitation_count_++ / 2, 1min);
-  }
-  if (solicitation_count_ == kMaxSolicitationRoundCount || now > solicit_until_)
-    solicit_at_ = kNever;
+  if (awaited_ids_.size() > kMaxSolicitedCount) return;
+  const auto round =
+      std::span(awaited_ids_).first(std::min(awaited_ids_.size(), kMaxRoundPingCount));
+  const auto sent_count =
+      std::ranges::find_if_not(round, source_.solicit_confirmation) - round.begin();
+  std::ranges::rotate(awaited_ids_, awaited_ids_.begin() + sent_count);
+  solicit_at_ = now + ++solicitation_count_ * get_solicitation_timeout();
 }
 
 }  // namespace fieldmesh

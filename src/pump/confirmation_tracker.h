@@ -25,6 +25,7 @@ class ConfirmationTracker {
   Instant get_deadline() const { return poll_at_; }
 
  private:
+  Duration get_solicitation_timeout() const;
   /// Without progress for this long, the merged confirmations have ended.
   Duration get_stall_time() const;
   void solicit_confirmations(Instant now);
@@ -33,6 +34,10 @@ class ConfirmationTracker {
   const SummarySource& source_;
   std::vector<NodeId> awaited_ids_;
   Instant poll_at_ = kNever;
+  Instant count_at_{};
+  /// The awaited count when it last fell by an eighth.
+  std::size_t progress_count_ = 0;
+  Instant progress_at_{};
   Instant solicit_at_ = kNever;
   Instant solicit_until_{};
   unsigned solicitation_count_ = 0;

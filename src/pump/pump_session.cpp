@@ -190,16 +190,20 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
   return payload;
 }
 
-void PumpSession::handle_state_confirmation(const ConfirmationTag& tag) {
+std::optional<ConfirmationTag> PumpSession::compute_confirmation_tag() const {
+  if (!has_keys()) return std::nullopt;
+  return fieldmesh::compute_confirmation_tag(context_.crypto, record_->keys,
+                                             context_.revocations.get_state().digest);
+}
+
+void PumpSession::handle_state_confirmation(bool is_tag_valid) {
   // Bounds the chance of a forgery to 2^-36. The controller's next segment still confirms.
   constexpr unsigned kMaxTagCount = 16;
   const RevocationState& state = context_.revocations.get_state();
   if (std::exchange(tag_epoch_, state.epoch) != state.epoch) tag_count_ = 0;
-  if (!has_keys() || record_->state_digest == state.digest || tag_count_ == kMaxTagCount) return;
+  if (record_->state_digest == state.digest || tag_count_ == kMaxTagCount) return;
   ++tag_count_;
-  if (!is_equal_constant_time(
-          tag, compute_confirmation_tag(context_.crypto, record_->keys, state.digest)))
-    return;
+  if (!is_tag_valid) return;
   confirmed_epoch_ = state.epoch;
   record_state(state);
   writes_.stage_controller(controller_, *record_);

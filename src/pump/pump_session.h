@@ -87,8 +87,10 @@ class PumpSession {
   /// Returns false if `segment` cannot be opened under `state` and should be rejected.
   [[nodiscard]] bool handle_segment(const UpHeader& header, ByteView segment,
                                     const RevocationState& state);
-  /// Records the pump's present state as confirmed if `tag` is valid for it.
-  void handle_state_confirmation(const ConfirmationTag& tag);
+  /// Returns the controller's tag for the pump's present state, or nullopt without keys.
+  std::optional<ConfirmationTag> compute_confirmation_tag() const;
+  /// Counts a check of that tag, and records the state as confirmed if `is_tag_valid`.
+  void handle_state_confirmation(bool is_tag_valid);
   bool has_pending_handshake() const { return handshake_ != nullptr; }
   /// Succeeds if `segment` answers the pending handshake under `state`, which no replay can.
   std::optional<Payload> open_handshake_answer(ByteView segment,

@@ -48,7 +48,7 @@ class PumpTransport {
   static bool merge_segment(NodeId /*destination*/, Segment& /*segment*/) { return false; }
   void handle_receipt(NodeId /*origin*/, const Receipt& /*receipt*/) {}
   void handle_state_change();
-  static void handle_key_adoption() {}
+  static void handle_key_adoption(bool /*is_awaiting_final_key*/) {}
 
   void run_timers();
   /// When run_timers() is due. It depends on the Network's capacity.

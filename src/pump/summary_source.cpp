@@ -88,12 +88,21 @@ SummarySource make_summary_source(PumpTransport& transport, const PumpContext& c
 }
 
 void handle_confirmation_batch(const PumpContext& context, SessionMap& sessions, ByteView segment) {
-  Reader reader(find_confirmation_entries(segment, context.revocations.get_state().digest));
-  while (!reader.is_complete()) {
-    const auto session = sessions.find(reader.read_node_id());
-    const auto tag = reader.read_array<ConfirmationTag>();
-    if (session != sessions.end() && !context.is_either_revoked(session->first))
-      session->second.handle_state_confirmation(tag);
+  if (!is_confirmation_batch(segment, context.revocations.get_state().digest)) return;
+  for (ConfirmationReader reader(segment); const auto group = reader.read_group();) {
+    ConfirmationGroup expected;
+    std::vector<PumpSession*> members;
+    for (const NodeId id : group->ids) {
+      const auto session = sessions.find(id);
+      if (session == sessions.end() || context.is_either_revoked(id)) break;
+      const auto tag = session->second.compute_confirmation_tag();
+      if (!tag) break;
+      expected.add_tag(*tag);
+      members.push_back(&session->second);
+    }
+    if (members.size() < group->ids.size()) continue;
+    const bool is_tag_valid = is_equal_constant_time(group->tag, expected.tag);
+    for (PumpSession* member : members) member->handle_state_confirmation(is_tag_valid);
   }
 }
 

@@ -12,7 +12,7 @@ class PumpTransport;
 SummarySource make_summary_source(PumpTransport& transport, const PumpContext& context,
                                   const std::map<NodeId, PumpSession>& sessions);
 
-/// Passes each entry of a SegmentType::kStateConfirmations to its session.
+/// Checks each group of a SegmentType::kStateConfirmations, and tells the sessions of its ids.
 void handle_confirmation_batch(const PumpContext& context, std::map<NodeId, PumpSession>& sessions,
                                ByteView segment);
 

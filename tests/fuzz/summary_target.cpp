@@ -7,6 +7,13 @@
 namespace fieldmesh::fuzz {
 namespace {
 
+std::size_t count_confirming_ids(ByteView batch) {
+  std::size_t count = 0;
+  for (ConfirmationReader reader(batch); const auto group = reader.read_group();)
+    count += group->ids.size();
+  return count;
+}
+
 ConfirmationTable make_seed_table() {
   return {{NodeId{3}}, {NodeId{4}}, {NodeId{9}, 1'800'000'000}, {NodeId{70'000}}};
 }
@@ -38,8 +45,12 @@ void run_summary_input(ByteView input) {
   if (input.size() + kTagBytes > kMaxSegmentBytes) return;
   check_round_trip(input, parse_introduction, encode_introduction);
   check_round_trip(input, parse_link_message, encode_link_message);
-  check_property(find_confirmation_entries(input, {}).size() % kConfirmationEntryBytes == 0,
-                 "a batch of confirmations has a partial entry");
+  Segment source(input);
+  Segment target(input);
+  const std::size_t id_count = count_confirming_ids(input);
+  std::ignore = move_confirmations(source, target);
+  check_property(count_confirming_ids(source) + count_confirming_ids(target) == 2 * id_count,
+                 "move_confirmations() changes the number of ids");
 }
 
 Seeds generate_summary_seeds() {

@@ -29,7 +29,9 @@ class ControllerTransport {
   }
   void handle_receipt(NodeId origin, const Receipt& receipt);
   void handle_state_change();
-  void handle_key_adoption() { confirmer_.handle_key_adoption(); }
+  void handle_key_adoption(bool is_awaiting_final_key) {
+    confirmer_.handle_key_adoption(is_awaiting_final_key);
+  }
 
   void run_timers();
   /// When run_timers() is due. It depends on the Network's reachability and capacity.

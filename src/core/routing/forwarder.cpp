@@ -294,6 +294,7 @@ bool Forwarder::track_backlog(Instant now) {
 void Forwarder::transmit_next(Instant now) {
   end_unconfirmed_links(now);
   transmit_at_ = kNever;
+  combine_packets();
   queue_.erase_if([&](QueuedPacket& queued) { return !schedule_packet(queued, now); });
   search_stuck_packet(now);
 
@@ -319,6 +320,24 @@ void Forwarder::transmit_next(Instant now) {
     first_due_at = due_at;
   }
   if (first != nullptr) transmit_burst(*first, *next_hop, now);
+}
+
+void Forwarder::combine_packets() {
+  const auto is_combinable = [](const QueuedPacket& queued) {
+    return queued.state == State::kReady && queued.packet.kind == PacketKind::kExpedited &&
+           !queued.packet.detour_target;
+  };
+  for (QueuedPacket* source = queue_.begin(); source != queue_.end(); ++source) {
+    if (!is_combinable(*source)) continue;
+    for (QueuedPacket* target = queue_.begin(); target != source; ++target) {
+      if (is_combinable(*target) && target->packet.destination == source->packet.destination &&
+          client_.combine_segments(source->packet.body, target->packet.body)) {
+        queue_.erase_if([source](const QueuedPacket& queued) { return &queued == source; });
+        --source;
+        break;
+      }
+    }
+  }
 }
 
 void Forwarder::search_stuck_packet(Instant now) {

@@ -78,6 +78,8 @@ class Forwarder final : public FrameSource {
   bool can_join_burst(const Packet& packet) const;
   /// Ends the links whose last query is unanswered. Forged acknowledgements can hide their failure.
   void end_unconfirmed_links(Instant now);
+  /// Lets the client move the content of waiting expedited packets into earlier ones.
+  void combine_packets();
   /// Starts a search for the oldest stuck downward packet that has had none.
   void search_stuck_packet(Instant now);
   /// Updates the packet's state and the transmit deadline. Returns false if it has expired.

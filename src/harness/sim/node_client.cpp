@@ -138,11 +138,8 @@ void NodeClient::trace_packet(TraceEvent::Type type, NodeId origin, std::uint8_t
   NodeTrace* trace = cpu_.get_trace();
   if (trace == nullptr || segment.empty()) return;
   TraceEvent event{type, serial, origin, cpu_.get_scenario_time()};
-  if (get_segment_type(segment) == SegmentType::kStateConfirmations) {
-    for (std::size_t offset = kConfirmationHeaderBytes;
-         offset + kConfirmationEntryBytes <= segment.size(); offset += kConfirmationEntryBytes)
-      event.confirming_ids.push_back(Reader(segment.subspan(offset)).read_node_id());
-  }
+  for (ConfirmationReader reader(segment); const auto group = reader.read_group();)
+    std::ranges::copy(group->ids, std::back_inserter(event.confirming_ids));
   trace->record_event(std::move(event));
 }
 

@@ -13,8 +13,12 @@ constexpr CpuTime kShortHashCost = get_hash_cost(1, /*is_keyed=*/false);
 constexpr std::size_t kMinKeyOfferBytes =
     6 + 3 + sizeof(KeyCommitment) + sizeof(ShortId) + sizeof(KeyWrap) + kChecksumBytes;
 constexpr std::size_t kPacketOverheadBytes = kMaxAirFrameBytes - kMaxSegmentBytes;
-constexpr std::size_t kBatchEntryCount =
-    (kMaxSegmentBytes - kConfirmationHeaderBytes) / kConfirmationEntryBytes;
+/// A group's count, its tag and one id.
+constexpr std::size_t kMinGroupBytes = 1 + sizeof(ConfirmationTag) + 3;
+/// Most ids of a group take 2 bytes.
+constexpr std::size_t kBatchEntryCount = (kMaxSegmentBytes - kConfirmationHeaderBytes) *
+                                         kClosedGroupSize /
+                                         (kMinGroupBytes + 2 * (kClosedGroupSize - 1));
 
 CpuTime get_write_cost(std::size_t byte_count) {
   return count_blocks(byte_count, kFlashWordBytes) * kControllerCosts.word_write;
@@ -53,7 +57,7 @@ PhaseLimits compute_phase_limits(const Field& field, const RadioProfile& profile
   const CpuTime key_hop = get_frame_time(profile, kMinKeyOfferBytes) + kHandleFrameCost +
                           3 * kShortHashCost + get_write_cost(sizeof(SymmetricKey));
   const CpuTime batch_hop = get_packet_hop_time(
-      profile, kPacketOverheadBytes + kConfirmationHeaderBytes + kConfirmationEntryBytes);
+      profile, kPacketOverheadBytes + kConfirmationHeaderBytes + kMinGroupBytes);
   const CpuTime summary_hop = get_packet_hop_time(profile, kMaxAirFrameBytes);
   const CpuTime full_batch_time =
       get_frame_time(profile, kMaxAirFrameBytes) + get_frame_time(profile, kLinkAckBytes);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "core/routing/route_check.h"
+#include "core/transport/state_confirmation.h"
 #include "support/mesh/scripted_device.h"
 
 namespace fieldmesh::test {
@@ -16,6 +17,9 @@ struct IdleHost final : NetworkClient, Observer, SilentStatusExchange, PacketIns
   void handle_segment(NodeId /*origin*/, ByteView /*segment*/) override {}
   bool merge_segment(NodeId /*destination*/, ByteBuffer<kMaxSegmentBytes>& /*segment*/) override {
     return false;
+  }
+  bool combine_segments(Segment& source, Segment& target) override {
+    return move_confirmations(source, target);
   }
   void handle_receipt(NodeId /*origin*/, const Receipt& /*receipt*/) override {}
   void handle_state_change() override {}
@@ -71,6 +75,20 @@ class ForwarderTest : public testing::Test {
                       path_search, next_hops, host,      host,        packets};
   int command_count = 0;
 };
+
+TEST_F(ForwarderTest, CombinesWaitingConfirmationsForOnePump) {
+  for (const std::uint32_t id : {10U, 11U, 12U, 13U}) {
+    Segment batch = start_confirmation_batch({});
+    ConfirmationGroup group;
+    group.ids.push_back(NodeId{id});
+    ASSERT_TRUE(add_confirmation_group(batch, group));
+    forwarder.send_packet(PacketKind::kExpedited, NodeId{id == 11 ? 8U : 9U}, batch);
+  }
+  forwarder.transmit_next(relay.get_time());
+  ASSERT_EQ(forwarder.get_queue().size(), 2U);
+  const Packet& first = forwarder.get_queue().begin()->packet;
+  EXPECT_EQ(ConfirmationReader(first.body).read_group().value().ids.size(), 3U);
+}
 
 TEST_F(ForwarderTest, DetoursAroundAFailingLink) {
   fail_child_link();

@@ -128,9 +128,10 @@ TEST_F(ForwardingTest, CommandCrossesThePumpsRevokedFirstHopWithoutAKeepalive) {
   NodeDevice& leaf = add_chain(downstream, 2);
   mesh.connect_devices(add_chain(pump, 2).id, downstream.id);
   open_streams(leaf);
+  drop_upward_packets(leaf);
   ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(relay.id)));
   mesh.run_for(500ms);
-  expect_command_before_any_upward_packet(leaf);
+  expect_command_delivery(leaf);
 }
 
 TEST_F(ForwardingTest, PumpSearchesForAPathThatANewNeighborHasRemoved) {

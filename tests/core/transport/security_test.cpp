@@ -166,7 +166,7 @@ TEST_F(SecurityTest, PumpLearnsOfTheAdoptionFromOrdinaryTraffic) {
   const SignedOrder order = environment.authority.sign_rotation().value();
   pump.apply_order(order);
   controller.send_messages(1);
-  run_for(2s);
+  run_for(1s);
   EXPECT_THAT(controller.acknowledged, SizeIs(1));
   EXPECT_FALSE(pump.transport->list_controllers().at(0).has_current_key);
   EXPECT_EQ(pump.transport->list_controllers().at(0).epoch, Epoch{0});
