@@ -16,6 +16,9 @@ constexpr int kIdleLoad = 10;
 /// Each hop subtracts this from its next hop's cost. Otherwise every change at the pump would
 /// reorder the next hops of the whole field, whose reports are of different ages.
 constexpr int kDecayPerHop = 16;
+/// The load is an average of 24 s, but a queue shows an overload at once. A short one is normal.
+constexpr int kFreeQueuedCount = 4;
+constexpr int kCostPerQueuedPacket = 2;
 
 int compute_next_hop_cost(const NeighborTable& neighbors, const RouteTable& routes) {
   const Route& route = routes.get_routes()[0];
@@ -38,9 +41,13 @@ int compute_overload_cost(std::uint8_t level, PowerSupply supply) {
   return static_cast<int>(UINT8_MAX * std::max(1 - headroom, 0.0F));
 }
 
-LoadReport build_load_report(Links& links, const RouteTable& routes, Instant now) {
+LoadReport build_load_report(Links& links, const RouteTable& routes, Instant now,
+                             std::size_t queued_count) {
   const std::uint8_t level = links.load.get_level(now);
-  const int cost = (level < kHighLoadThreshold && !links.power_supply.is_solar ? level : 0) +
+  const int queue_cost =
+      std::max(static_cast<int>(queued_count) - kFreeQueuedCount, 0) * kCostPerQueuedPacket;
+  const int cost = queue_cost +
+                   (level < kHighLoadThreshold && !links.power_supply.is_solar ? level : 0) +
                    compute_overload_cost(level, links.power_supply) +
                    compute_next_hop_cost(links.neighbors, routes);
   return {level, static_cast<std::uint8_t>(std::min(cost, UINT8_MAX))};

@@ -13,7 +13,9 @@ namespace fieldmesh {
 /// Zero up to a load level that falls with the square of the battery's charge. It then approaches
 /// 255 without reaching it, so that two overloaded relays still differ.
 int compute_overload_cost(std::uint8_t level, PowerSupply supply);
-/// The drain cost is that of the route to the node's own pump.
-LoadReport build_load_report(Links& links, const RouteTable& routes, Instant now);
+/// The drain cost is that of the route to the node's own pump. A beacon omits `queued_count`, which
+/// would be outdated long before the next one.
+LoadReport build_load_report(Links& links, const RouteTable& routes, Instant now,
+                             std::size_t queued_count = 0);
 
 }  // namespace fieldmesh

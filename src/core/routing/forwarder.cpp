@@ -16,6 +16,9 @@ constexpr std::uint8_t kMaxQueryCount = 6;
 /// A downward packet starts a search once its link has failed this often and for this long.
 constexpr unsigned kSearchFailureCount = 6;
 constexpr Duration kSearchDelay = 300ms;
+/// From this load level, a packet a second, a relay waits until the link is suspect. One loss burst
+/// in five outlasts kSearchDelay, and its searches would take more hops than its packets do.
+constexpr int kSearchDeferralLoad = 4;
 constexpr Duration kDeadlockDelay = 3s;
 /// A queue of this airtime keeps the next hop awake at once: 2 frames on oqpsk-250k, 16 on gfsk-2m.
 constexpr Duration kBacklogAirtime = 16ms;
@@ -92,7 +95,7 @@ void Forwarder::report_timeout(NodeId peer, unsigned timeout_count) {
                 (kLossDelayPerHop + kRoundTripHopTimes * environment_.get_hop_time()) /
                 (2 * kMaxRetransmitTimeout);
   if (!queue_.is_congested() && !links_.scheduler.is_saturated() && timeout_count > early_count)
-    retry_marker_.record_timeout(peer, timeout_count - static_cast<unsigned>(early_count));
+    retry_marker_.record_timeout(peer, timeout_count - static_cast<unsigned>(early_count), rank);
 }
 
 void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
@@ -345,15 +348,21 @@ void Forwarder::search_stuck_packet(Instant now) {
     if (!queued.packet.is_downward() || queued.has_searched || queued.state > State::kUnroutable)
       continue;
     const NextHop hop = choose_next_hop(queued.packet, now);
-    // With a backlog, failures are probably collisions, and a search would add to them.
-    // The request of a route check has just come over this link, so its failures are a loss burst.
     const bool is_stuck =
-        !hop.exists() || (hop.link != nullptr && !get_route_check_type(queued.packet.body) &&
-                          (hop.link->is_suspect() || !queue_.has_backlog()) &&
-                          hop.link->get_failure_count() >= kSearchFailureCount &&
-                          now - queued.queued_at > kSearchDelay);
+        !hop.exists() || (hop.link != nullptr && has_link_failed(queued, *hop.link, now));
     queued.has_searched = is_stuck && path_search_.start_search(queued.packet, now);
   }
+}
+
+bool Forwarder::has_link_failed(const QueuedPacket& queued, const LinkQuality& link,
+                                Instant now) const {
+  // The request of a route check has just come over this link, so its failures are a loss burst.
+  if (link.get_failure_count() < kSearchFailureCount || now - queued.queued_at <= kSearchDelay ||
+      get_route_check_type(queued.packet.body))
+    return false;
+  // With a backlog, failures are probably collisions, and a search would add to them.
+  return link.is_suspect() ||
+         (!queue_.has_backlog() && links_.load.get_level(now) < kSearchDeferralLoad);
 }
 
 int Forwarder::get_priority(const Packet& packet) const {
@@ -447,7 +456,8 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
 void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
   if (!environment_.identity.is_pump()) {
     links_.load.count_transmissions(result.transmission_count);
-    links_.duty_cycle.set_load(next_hops_.get_load_report());
+    links_.duty_cycle.set_load(
+        next_hops_.get_load_report(queue_.size() - result.acknowledged_count));
   }
   std::size_t burst_index = 0;
   queue_.erase_if([&](QueuedPacket& queued) {

@@ -82,6 +82,8 @@ class Forwarder final : public FrameSource {
   void combine_packets();
   /// Starts a search for the oldest stuck downward packet that has had none.
   void search_stuck_packet(Instant now);
+  /// True if the failures of `link`, which a downward packet waits for, justify a search.
+  bool has_link_failed(const QueuedPacket& queued, const LinkQuality& link, Instant now) const;
   /// Updates the packet's state and the transmit deadline. Returns false if it has expired.
   bool schedule_packet(QueuedPacket& queued, Instant now);
   /// Asks for an overdue confirmation. Returns false if none can be expected any more.

@@ -64,18 +64,36 @@ NextHop NextHops::choose_receipt_hop(NodeId controller_id, Instant now) const {
   return choose_direct(find_downward_neighbor(controller_id), kReceiptFlow, now);
 }
 
-int NextHops::compute_loaded_cost_limit(const Route& route, Flow flow, Instant now) const {
-  const bool is_sparse = neighbors_.count_current_sessions() < kSufficientSessionCount * 3 / 4;
-  const Cost tolerance = is_sparse ? kMaxSparseAlternateCost : kSpreadCost;
-  if (links_.scheduler.is_saturated()) return route.cost + tolerance;
-  // A relay's one radio limits a path long before the air does, so its excess takes a parallel one.
-  int limit = route.cost + kMaxAlternateCost;
+int NextHops::compute_weight(const Route& route, NeighborIndex index, int own_cost) const {
+  // With receivers always on, only beacons report the load, which is too slow for a backlog.
+  if (!environment_.is_low_power()) return routes_.get_cost_via(route, index);
+  // The retries on a weak link drain this node too.
+  return routes_.get_cost_via(route, index) + neighbors_[index].load.drain_cost +
+         own_cost * routes_.get_link_cost(index) / kUnitCost;
+}
+
+NeighborSet NextHops::find_candidates(const Route& route, Flow flow, int own_cost,
+                                      bool allows_longer_path) const {
+  const Instant now = environment_.get_time();
+  NeighborSet candidates;
+  int lowest_weight = kInfiniteCost;
   for (const NeighborIndex index : routes_.find_feasible(route, route.distance)) {
+    if (routes_.get_cost_via(route, index) > route.cost + kMaxAlternateCost) continue;
+    candidates.insert(index);
+    // A relay's one radio limits a path long before the air does, so its excess takes a parallel
+    // one. On a saturated channel, that would fail too.
     const LinkQuality& link = neighbors_[index].quality;
-    if (!link.is_refusing(flow, now) && link.get_failure_count() < kLossBurstFailureCount)
-      limit = std::min(limit, routes_.get_cost_via(route, index) + tolerance);
+    if (links_.scheduler.is_saturated() ||
+        (!link.is_refusing(flow, now) && link.get_failure_count() < kLossBurstFailureCount))
+      lowest_weight = std::min(lowest_weight, compute_weight(route, index, own_cost));
   }
-  return limit;
+  if (allows_longer_path) return candidates;
+  const bool is_sparse = neighbors_.count_current_sessions() < kSufficientSessionCount * 3 / 4;
+  const int max_weight = lowest_weight + (is_sparse ? kMaxSparseAlternateCost : kSpreadCost);
+  for (const NeighborIndex index : NeighborSet(candidates)) {
+    if (compute_weight(route, index, own_cost) > max_weight) candidates.erase(index);
+  }
+  return candidates;
 }
 
 NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_longer_path) const {
@@ -86,16 +104,13 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
   Instant retry_at = kNever;
   NeighborSet available;
   NeighborSet failed_once;
-  const int max_cost = allows_longer_path ? route->cost + kMaxAlternateCost
-                                          : compute_loaded_cost_limit(*route, flow, now);
-  for (const NeighborIndex index : routes_.find_feasible(*route, route->distance)) {
-    if (routes_.get_cost_via(*route, index) > max_cost) continue;
+  const int own_cost = compute_overload_cost(links_.load.get_level(now), links_.power_supply);
+  for (const NeighborIndex index : find_candidates(*route, flow, own_cost, allows_longer_path)) {
     const NextHop hop = choose_direct(&neighbors_[index], flow, now);
     if (hop.neighbor != nullptr) available.insert(index);
     if (hop.neighbor == nullptr && has_failed_once(neighbors_[index])) failed_once.insert(index);
     retry_at = std::min(retry_at, hop.retry_at);
   }
-  const int own_cost = compute_overload_cost(links_.load.get_level(now), links_.power_supply);
   const auto get_noise = [&](NeighborIndex index, std::uint64_t salt) {
     return mix_bits(to_underlying(packet.origin) |
                     std::uint64_t{to_underlying(neighbors_[index].id)} << 24U | salt << 48U);
@@ -104,14 +119,11 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
   const bool is_mesh_awake = links_.duty_cycle.is_mesh_awake(now);
   auto best = available.find_minimum([&](NeighborIndex index) {
     const Neighbor& neighbor = neighbors_[index];
-    // The retries on a weak link drain this node too.
-    const int drain_cost =
-        neighbor.load.drain_cost + own_cost * routes_.get_link_cost(index) / kUnitCost;
     // A packet between pumps keeps to the path that they have woken.
     const bool leaves_path = is_from_pump && !neighbor.is_pump && neighbor.awake_until <= now;
-    return routes_.get_cost_via(*route, index) + (leaves_path ? kSleepingHopCost : 0) +
+    return compute_weight(*route, index, own_cost) + (leaves_path ? kSleepingHopCost : 0) +
            (is_mesh_awake && has_failed_recently(neighbor, now) ? kFailedLinkCost : 0) +
-           (environment_.is_low_power() ? drain_cost : neighbor.load.level) +
+           (environment_.is_low_power() ? 0 : neighbor.load.level) +
            get_noise(index, 0) % kSpreadCost;
   });
   if (best && packet.path_salt && neighbors_[*best].id != packet.destination) {
@@ -175,8 +187,8 @@ std::optional<std::uint16_t> NextHops::count_downward_hop(NodeId pump_id, Cost s
   return static_cast<std::uint16_t>(next_count);
 }
 
-LoadReport NextHops::get_load_report() const {
-  return build_load_report(links_, routes_, environment_.get_time());
+LoadReport NextHops::get_load_report(std::size_t queued_count) const {
+  return build_load_report(links_, routes_, environment_.get_time(), queued_count);
 }
 
 Cost NextHops::get_own_rank(NodeId pump_id) const {

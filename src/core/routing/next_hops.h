@@ -51,15 +51,19 @@ class NextHops {
   /// reverse path and every loop has a hop on which they do not, so such a hop counts many times.
   std::optional<std::uint16_t> count_downward_hop(NodeId pump_id, Cost sender_rank,
                                                   std::uint16_t hop_count) const;
-  LoadReport get_load_report() const;
+  LoadReport get_load_report(std::size_t queued_count) const;
   Cost get_own_rank(NodeId pump_id) const;
   /// True if a wait of `packet` for `neighbor` can be part of a cycle of relays that refuse each
   /// other. Every such cycle has a hop for which this holds.
   bool can_wait_form_cycle(const Packet& packet, const Neighbor& neighbor) const;
 
  private:
-  /// Returns the highest cost of a route that a packet may take during a backlog.
-  int compute_loaded_cost_limit(const Route& route, Flow flow, Instant now) const;
+  /// The cost of `route` through a neighbour, plus that of the load on that path. `own_cost` is the
+  /// node's compute_overload_cost().
+  int compute_weight(const Route& route, NeighborIndex index, int own_cost) const;
+  /// The feasible neighbours that are better than a wait for the best one.
+  NeighborSet find_candidates(const Route& route, Flow flow, int own_cost,
+                              bool allows_longer_path) const;
   NextHop choose_upward(const Packet& packet, Instant now, bool allows_longer_path) const;
   NextHop choose_direct(Neighbor* neighbor, Flow flow, Instant now) const;
   NextHop choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now,

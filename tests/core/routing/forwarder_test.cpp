@@ -27,8 +27,13 @@ struct IdleHost final : NetworkClient, Observer, SilentStatusExchange, PacketIns
 
 class ForwarderTest : public testing::Test {
  protected:
-  explicit ForwarderTest(NodeId id = NodeId{2}) : relay(mesh.add_device<ScriptedDevice>(id)) {}
+  explicit ForwarderTest(NodeId id = NodeId{2}, PowerMode power_mode = PowerMode::kAlwaysOn)
+      : relay(add_relay(id, power_mode)) {}
 
+  ScriptedDevice& add_relay(NodeId id, PowerMode power_mode) {
+    mesh.settings.power_mode = power_mode;
+    return mesh.add_device<ScriptedDevice>(id);
+  }
   Neighbor& add_neighbor(NodeId id) {
     mesh.add_device<ScriptedDevice>(id, {relay.id}).request_session(relay.id);
     mesh.run_for(1s);
@@ -143,6 +148,48 @@ TEST_F(ForwarderTest, AnswerToARouteCheckStartsNoSearchAtAFailingLink) {
   };
   EXPECT_FALSE(is_searched(encode_route_check_refusal({})));
   EXPECT_TRUE(is_searched(to_bytes("command")));
+}
+
+TEST_F(ForwarderTest, LoadedRelayStartsNoSearchUntilTheLinkIsSuspect) {
+  links.load.count_transmissions(100);
+  queue_packets(1);
+  mesh.run_for(400ms);
+  for (int count = 0; count < 8; ++count) {
+    child.quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow,
+                                relay.get_time(), 1s);
+  }
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_EQ(path_search.get_transmit_deadline(), kNever);
+  child.quality.update_suspicion(relay.get_time(), Duration{});
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_NE(path_search.get_transmit_deadline(), kNever);
+}
+
+/// The pump is one hop beyond `child`, and two beyond `common`.
+class ParallelPathTest : public ForwarderTest {
+ protected:
+  ParallelPathTest() : ForwarderTest(NodeId{2}, PowerMode::kLow) {
+    const RouteSequence sequence = get_first_sequence(Epoch{});
+    for (const Neighbor* neighbor : {&child, &common}) {
+      const Cost cost = neighbor == &child ? kUnitCost : 2 * kUnitCost;
+      routes.set_link_cost(neighbor->index, kUnitCost);
+      std::ignore = routes.record_advert(routes.get_routes()[0], neighbor->index,
+                                         {kMeshPumpId, Distance(sequence, kUnitCost), cost});
+    }
+    routes.select_next_hop(routes.get_routes()[0]);
+  }
+
+  const Neighbor* choose_backlog_hop() {
+    return next_hops.choose_next_hop({.destination = kMeshPumpId}, relay.get_time(), false)
+        .neighbor;
+  }
+};
+
+TEST_F(ParallelPathTest, BacklogLeavesANextHopThatReportsAQueue) {
+  child.load = next_hops.get_load_report(/*queued_count=*/4);
+  EXPECT_EQ(choose_backlog_hop(), &child);
+  child.load = next_hops.get_load_report(/*queued_count=*/24);
+  EXPECT_EQ(choose_backlog_hop(), &common);
 }
 
 TEST_F(ForwarderTest, RetryOnAFailingLinkWaitsBehindPacketsForOtherLinks) {
