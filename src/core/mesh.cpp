@@ -157,6 +157,7 @@ void Mesh::handle_key_adoption() {
   }
   monitor_.handle_key_adoption();
   dissemination_.handle_key_adoption();
+  advertiser_.handle_key_adoption();
   client_.handle_key_adoption(key_manager_.is_awaiting_final_key());
 }
 

@@ -102,6 +102,21 @@ TEST_F(WakeWaveHeavyTest, NodesStayAwakeForTheConfirmationsAndThenSleep) {
   EXPECT_GT(measure_sleep_share(18s, 20s), 0.8);
 }
 
+TEST_F(WakeWaveHeavyTest, FewStatusesRepairTheKeyEvenWithoutARouteRefresh) {
+  // The pump's beacons would start the refresh.
+  mesh.simulation.run_until(10s);
+  mesh.simulation.set_drop_predicate([](NodeId /*receiver*/, const Frame& frame) {
+    return frame.header.type == FrameType::kBeacon && frame.header.source == kPump;
+  });
+  std::size_t status_count = 0;
+  mesh.add_frame_tap([&](NodeId /*sender*/, const Frame& frame) {
+    status_count += frame.header.type == FrameType::kStatus;
+  });
+  mesh.simulation.run_until(12s);
+  mesh.expect_common_key(1);
+  EXPECT_LT(status_count, 2 * kNodeCount);
+}
+
 TEST_F(WakeWaveHeavyTest, BeaconsHaveShortStrobesWhileTheMeshIsAwake) {
   std::size_t beacon_count = 0;
   std::size_t strobe_count = 0;

@@ -88,7 +88,7 @@ void KeyDisseminator::transmit_next(Instant now) {
   } else if (!links_.scheduler.is_dense()) {  // There, every node hears some offer.
     send_statuses(/*is_last_repair=*/false);
     phase_ = Phase::kRepairAll;
-    // By then nearly every neighbour has refreshed its routes in a beacon under the key.
+    // By then nearly every neighbour has sent a beacon under the key.
     expires_at_ = now + 2 * environment_.get_reply_timeout();
   }
 }

@@ -144,6 +144,16 @@ void Advertiser::handle_state_change() {
       now + environment_.draw_delay({}, kBeaconInterval + links_.scheduler.get_beacon_delay()));
 }
 
+void Advertiser::handle_key_adoption() {
+  const Instant now = environment_.get_time();
+  if (!links_.duty_cycle.is_mesh_awake(now)) return;
+  // After most confirmations, and before the repair at 2 reply timeouts.
+  const Duration timeout = environment_.get_reply_timeout();
+  route_refresh_count_ = std::max(route_refresh_count_, 1);
+  route_refresh_at_ =
+      std::min(route_refresh_at_, now + environment_.draw_delay(timeout * 5 / 4, timeout * 7 / 4));
+}
+
 void Advertiser::send_update(NeighborIndex neighbor) {
   if (is_enabled_) updates_.schedule_first(neighbor, environment_.get_time());
 }

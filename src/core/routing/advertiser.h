@@ -25,6 +25,9 @@ class Advertiser final : public FrameSource {
   /// only beacon of a node without a key, and then has no routes and no valid tag.
   void send_probe_beacon();
   void handle_state_change();
+  /// While the mesh is awake, shows the key in a short beacon, unless a route refresh does so
+  /// first. That spares the statuses of the neighbours' last repair.
+  void handle_key_adoption();
   /// True while the neighbours are still awake from the rotation.
   bool is_refreshing_routes() const;
   /// During that time, sends beacons with short strobes from `delay` on. Afterwards, triggers one.

@@ -366,7 +366,10 @@ bool Forwarder::has_link_failed(const QueuedPacket& queued, const LinkQuality& l
 }
 
 int Forwarder::get_priority(const Packet& packet) const {
-  if (packet.is_urgent) return kTurnCount;
+  // Confirmations take few frames, and would wait for a burst of readings at every relay.
+  if (packet.is_urgent || (packet.kind == PacketKind::kExpedited &&
+                           links_.duty_cycle.is_mesh_awake(environment_.get_time())))
+    return kTurnCount;
   // Turns are served round-robin, because the oldest packet is always that of an overloaded
   // pump. The last turn gets 0, and the one after it the highest value.
   return (last_turn_ + kTurnCount - get_turn(packet)) % kTurnCount;

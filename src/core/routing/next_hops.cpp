@@ -46,7 +46,8 @@ NextHop NextHops::choose_next_hop(const Packet& packet, Instant now,
                                   bool allows_longer_path) const {
   const Flow flow = packet.get_flow();
   // The confirmations are a brief backlog at most relays, which one loss burst would stall.
-  allows_longer_path |= links_.duty_cycle.is_mesh_awake(now);
+  allows_longer_path |=
+      packet.kind == PacketKind::kExpedited && links_.duty_cycle.is_mesh_awake(now);
   Neighbor* target = neighbors_.find_alive(packet.detour_target);
   if (target != nullptr && (packet.is_downward() || !target->quality.is_suspect())) {
     // The source cannot know the quality of this link, and usually has a better detour.

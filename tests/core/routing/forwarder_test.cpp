@@ -185,6 +185,14 @@ class ParallelPathTest : public ForwarderTest {
   }
 };
 
+TEST_F(ParallelPathTest, ExpeditedPacketGoesFirstWhileTheMeshIsAwake) {
+  links.duty_cycle.set_mesh_awake_until(relay.get_time() + 1s);
+  forwarder.send_packet(PacketKind::kUpward, kMeshPumpId, to_bytes("reading"));
+  forwarder.send_packet(PacketKind::kExpedited, kMeshPumpId, to_bytes("confirmations"));
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_EQ(relay.get_last_request().flow, kExpeditedFlow);
+}
+
 TEST_F(ParallelPathTest, BacklogLeavesANextHopThatReportsAQueue) {
   child.load = next_hops.get_load_report(/*queued_count=*/4);
   EXPECT_EQ(choose_backlog_hop(), &child);
