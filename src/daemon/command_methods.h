@@ -9,6 +9,7 @@
 #include "daemon/open_valve_limit.h"
 #include "pump/pump_node.h"
 #include "pump_store/sqlite_pump_store.h"
+#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::daemon {
 
@@ -20,7 +21,10 @@ class CommandMethods {
         store_(store),
         wall_clock_(wall_clock),
         order_(started_at),
-        open_limit_(node, store, max_open_count) {}
+        open_limit_(node.get_transport(), store,
+                    {.read_clocks = [] { return read_host_clocks(get_system_time()); },
+                     .load_valve_events = [&store] { return store.load_valve_events(); }},
+                    max_open_count) {}
 
   // As in NodeRole.
   static bool is_batched_method(const std::string& method);

@@ -3,7 +3,6 @@
 #include "pump/store_error.h"
 #include "pump/valve_position.h"
 #include "pump/valve_status.h"
-#include "pump_store/system_wall_clock.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -12,8 +11,6 @@ namespace {
 constexpr std::chrono::milliseconds kMinReleaseInterval{20};
 /// A controller's clock is slow by less than one part in this many.
 constexpr int kClockDriftDivisor = 5000;
-/// More than a controller's queue and its unknown commands hold together.
-constexpr std::size_t kMaxScannedCount = 4096;
 
 /// Returns a lower bound of the age of each controller's last open, if that is of this host's boot.
 std::map<NodeId, Duration> find_open_ages(const std::vector<ValveEvent>& events,
@@ -35,15 +32,14 @@ void OpenValveLimit::check_open(NodeId controller, std::optional<std::uint64_t> 
   if (max_count_ || request_max_count) load_stored_opens();
   if (const auto entry = deadlines_.find(controller); entry != deadlines_.end()) {
     const bool is_staged =
-        node_.get_staged_commands().count_commands(controller, MessageKind::kValve) > 0;
+        pump_.get_staged_commands().count_commands(controller, MessageKind::kValve) > 0;
     if (is_staged || !has_closed(controller, entry->second)) return;
     deadlines_.erase(entry);
   }
   const std::size_t max_count =
       std::min<std::size_t>(max_count_.value_or(SIZE_MAX), request_max_count.value_or(SIZE_MAX));
   const auto has_capacity = [&] { return deadlines_.size() < max_count; };
-  if (!has_capacity() && std::chrono::steady_clock::now() >= next_release_time_)
-    release_closed_valves();
+  if (!has_capacity() && read_uptime() >= next_release_time_) release_closed_valves();
   if (has_capacity()) return;
   throw client::RequestFailure(
       "open_limit",
@@ -55,7 +51,7 @@ void OpenValveLimit::check_open(NodeId controller, std::optional<std::uint64_t> 
 
 void OpenValveLimit::record_open(NodeId controller, Duration lifetime) {
   auto& [any_open, last_open] = deadlines_[controller];
-  last_open = std::chrono::steady_clock::now() + lifetime + lifetime / kClockDriftDivisor;
+  last_open = read_uptime() + lifetime + lifetime / kClockDriftDivisor;
   any_open = std::max(any_open, last_open);
 }
 
@@ -69,28 +65,23 @@ client::Json OpenValveLimit::describe_usage(const client::Request& request) {
 
 void OpenValveLimit::load_stored_opens() {
   if (has_loaded_opens_) return;
-  const HostClocks clocks = read_host_clocks(get_system_time());
-  node_.commit_commands();  // The store must show every accepted open.
+  const HostClocks clocks = host_.read_clocks();
+  pump_.commit_commands();  // The store must show every accepted open.
   std::map<NodeId, Duration> ages;
-  try_store_access([&] { ages = find_open_ages(store_.load_valve_events(), clocks); });
+  try_store_access([&] { ages = find_open_ages(host_.load_valve_events(), clocks); });
   try {
-    for (const ControllerStatus& controller : node_.list_controllers()) {
+    for (const ControllerStatus& controller : pump_.list_controllers()) {
       if (is_confirmed_closed(controller.id)) continue;
       const auto known_age = ages.find(controller.id);
       std::vector<Duration> remaining_times;
-      // An unknown command does not end an earlier opening, so the scan goes past it.
-      for (const Command& command : store_.list_valve_commands(controller.id, kMaxScannedCount)) {
-        const ValveCommandStatus status = make_valve_status(command);
-        if (status.command.action == ValveAction::kOpen && !is_without_effect(status.state) &&
-            !is_end_of_opening(status.outcome)) {
-          // The wall clock may be ahead, so it can only lower the age.
-          const Duration age =
-              known_age != ages.end()
-                  ? known_age->second
-                  : std::clamp(clocks.wall_time - status.created_at, 0ms, clocks.uptime);
-          remaining_times.push_back(status.command.expiry + status.command.duration - age);
-        }
-        if (status.state == ValveCommandState::kApplied) break;
+      for (const Command& open : list_unended_opens(store_, controller.id)) {
+        const ValveCommand command = make_valve_status(open).command;
+        // The wall clock may be ahead, so it can only lower the age.
+        const Duration age =
+            known_age != ages.end()
+                ? known_age->second
+                : std::clamp(clocks.wall_time - open.created_at, 0ms, clocks.uptime);
+        remaining_times.push_back(command.expiry + command.duration - age);
       }
       if (!remaining_times.empty()) record_open(controller.id, std::ranges::max(remaining_times));
     }
@@ -101,14 +92,14 @@ void OpenValveLimit::load_stored_opens() {
 }
 
 void OpenValveLimit::release_closed_valves() {
-  node_.commit_commands();  // The store must show every accepted open.
+  pump_.commit_commands();  // The store must show every accepted open.
   std::erase_if(deadlines_,
                 [this](const auto& entry) { return has_closed(entry.first, entry.second); });
-  next_release_time_ = std::chrono::steady_clock::now() + kMinReleaseInterval;
+  next_release_time_ = read_uptime() + kMinReleaseInterval;
 }
 
 bool OpenValveLimit::has_closed(NodeId controller, const Deadlines& deadlines) const {
-  const auto now = std::chrono::steady_clock::now();
+  const Duration now = read_uptime();
   if (now >= deadlines.any_open) return true;
   bool is_closed = false;
   try_store_access([&] {
@@ -122,7 +113,7 @@ bool OpenValveLimit::has_closed(NodeId controller, const Deadlines& deadlines) c
 }
 
 bool OpenValveLimit::is_confirmed_closed(NodeId controller) const {
-  const ValvePosition position = node_.get_valve_state(controller).position;
+  const ValvePosition position = pump_.get_valve_state(controller).position;
   return position == ValvePosition::kClosed ||
          (position == ValvePosition::kUnknown && is_closed_by_commands(store_, controller));
 }

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "client/request.h"
-#include "pump/pump_node.h"
-#include "pump_store/sqlite_pump_store.h"
+#include "pump/pump_transport.h"
+#include "pump/valve_event.h"
 
 namespace fieldmesh::daemon {
 
@@ -12,8 +13,14 @@ namespace fieldmesh::daemon {
 /// until its controller has confirmed that it is closed, or must have closed it by itself.
 class OpenValveLimit {
  public:
-  OpenValveLimit(PumpNode& node, const SqlitePumpStore& store, std::optional<std::size_t> max_count)
-      : node_(node), store_(store), max_count_(max_count) {}
+  struct Host {
+    std::function<HostClocks()> read_clocks;
+    std::function<std::vector<ValveEvent>()> load_valve_events;
+  };
+
+  OpenValveLimit(PumpTransport& pump, const PumpStore& store, Host host,
+                 std::optional<std::size_t> max_count)
+      : pump_(pump), store_(store), host_(std::move(host)), max_count_(max_count) {}
 
   /// Throws RequestFailure if an open of `controller` would exceed the pump's limit or
   /// `request_max_count`. Call it before each open.
@@ -24,26 +31,28 @@ class OpenValveLimit {
   client::Json describe_usage(const client::Request& request);
 
  private:
-  /// No step of the wall clock changes one.
+  /// On the host's boot clock.
   struct Deadlines {
     /// When the valve is closed at the latest.
-    std::chrono::steady_clock::time_point any_open;
+    Duration any_open{};
     /// The same, once its last open has replaced the earlier ones.
-    std::chrono::steady_clock::time_point last_open;
+    Duration last_open{};
   };
 
+  Duration read_uptime() const { return host_.read_clocks().uptime; }
   void load_stored_opens();
   void release_closed_valves();
   /// Requires that no open of `controller` is staged.
   bool has_closed(NodeId controller, const Deadlines& deadlines) const;
   bool is_confirmed_closed(NodeId controller) const;
 
-  PumpNode& node_;
-  const SqlitePumpStore& store_;
+  PumpTransport& pump_;
+  const PumpStore& store_;
+  Host host_;
   std::optional<std::size_t> max_count_;
   /// Has each counted valve.
   std::map<NodeId, Deadlines> deadlines_;
-  std::chrono::steady_clock::time_point next_release_time_;
+  Duration next_release_time_{};
   bool has_loaded_opens_ = false;
 };
 

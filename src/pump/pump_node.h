@@ -22,6 +22,8 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
     get_quarantine().start_quarantine(/*is_restored=*/false);
   }
 
+  using BasicNode::get_transport;
+
   /// Reports that the store is a backup or another copy. Call it before any other method.
   void handle_restore() { get_transport().handle_restore(); }
   /// Takes FarmRecords::provisioned_pumps, before the first timer runs.

@@ -14,14 +14,6 @@ constexpr auto kMaxSilence = 2 * kMaxReadingIntervalWithoutKeepalive + 8s;
 /// True if the wall clock has read `time` before `now`, so that the time since then is unknown.
 bool has_stepped_back(WallTime time, WallTime now) { return time > now + kMaxClockCorrection; }
 
-/// `command` is final, and may have had an effect.
-bool may_hold_valve_open(const Command& command) {
-  const ValveOutcome outcome = command.valve_outcome;
-  const bool is_open = make_valve_status(command).command.action == ValveAction::kOpen;
-  return outcome == ValveOutcome::kUnknown ||
-         (is_open && (outcome == ValveOutcome::kApplied || outcome == ValveOutcome::kLateApplied));
-}
-
 ValveState infer_observed_state(const ControllerRecord& record, bool is_revoked, WallTime now) {
   const ValveObservation& observation = record.valve;
   const auto& opening = observation.opening;
@@ -50,6 +42,10 @@ ValveState infer_observed_state(const ControllerRecord& record, bool is_revoked,
   return state;
 }
 
+bool ends_earlier_opens(const Command& command) {
+  return has_been_applied(command) || command.valve_outcome == ValveOutcome::kUnknownClosed;
+}
+
 bool has_final_effect(const Command& command) {
   return !is_outcome_pending(command.valve_outcome) &&
          !is_without_effect(make_valve_status(command).state);
@@ -73,11 +69,30 @@ std::vector<Command> list_relevant_commands(const PumpStore& store, NodeId contr
   return list_commands_back_to(store, controller, has_final_effect);
 }
 
+std::vector<Command> select_unended_opens(std::span<const Command> commands) {
+  std::vector<Command> opens;
+  for (const Command& command : commands) {
+    if (ends_earlier_opens(command)) opens.clear();
+    const ValveCommandStatus status = make_valve_status(command);
+    if (status.command.action == ValveAction::kOpen && !is_without_effect(status.state) &&
+        !is_end_of_opening(get_latest_outcome(command)) &&
+        status.outcome != ValveOutcome::kUnknownClosed) {
+      opens.push_back(command);
+    }
+  }
+  return opens;
+}
+
+std::vector<Command> list_unended_opens(const PumpStore& store, NodeId controller) {
+  std::vector<Command> commands = list_commands_back_to(store, controller, ends_earlier_opens);
+  std::ranges::reverse(commands);
+  return select_unended_opens(commands);
+}
+
 bool is_closed_by_commands(const PumpStore& store, NodeId controller) {
-  return std::ranges::none_of(
-      list_relevant_commands(store, controller), [](const Command& command) {
-        return is_outcome_pending(command.valve_outcome) || may_hold_valve_open(command);
-      });
+  return list_unended_opens(store, controller).empty() &&
+         std::ranges::none_of(list_relevant_commands(store, controller), is_outcome_pending,
+                              &Command::valve_outcome);
 }
 
 ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
@@ -92,11 +107,11 @@ ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_
 
   // A disk that refuses readings commits a command without its controller's record. A record of
   // version 0.3.0 has no observation.
-  const bool may_lag = !live_record || record.valve.version == ValveVersion{};
-  if (may_lag && state.position == ValvePosition::kClosed && !commands.empty() &&
-      may_hold_valve_open(commands.back()) &&
-      (commands.back().valve_outcome == ValveOutcome::kApplied ||
-       record.valve.version == ValveVersion{})) {
+  const bool may_lag = record.valve.version == ValveVersion{} ||
+                       (!live_record && !commands.empty() &&
+                        commands.back().valve_outcome == ValveOutcome::kApplied);
+  if (may_lag && state.position == ValvePosition::kClosed &&
+      !list_unended_opens(store, controller).empty()) {
     state.position = ValvePosition::kUnknown;
   }
   // The newest pending command gives the position, but ends no wait for a confirmation.

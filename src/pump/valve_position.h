@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "pump/controller_record.h"
 #include "pump/valve_status.h"
@@ -31,6 +32,12 @@ std::vector<Command> list_commands_back_to(const PumpStore& store, NodeId contro
 /// Returns the valve commands, newest first, back to the last final one that may have had an
 /// effect.
 std::vector<Command> list_relevant_commands(const PumpStore& store, NodeId controller);
+/// Returns the opens that may hold the valve open, now or later: each that may have an effect,
+/// whose end is not reported, and that no applied command follows. `commands` and the result are
+/// oldest first. The status, the limit and the programs all decide by this.
+std::vector<Command> select_unended_opens(std::span<const Command> commands);
+/// The same for the commands in `store`.
+std::vector<Command> list_unended_opens(const PumpStore& store, NodeId controller);
 /// True if no command in `store` is pending or may hold the valve open.
 bool is_closed_by_commands(const PumpStore& store, NodeId controller);
 /// `is_revoked` means that the controller will send nothing more. `live_record` is the pump's own,

@@ -1,6 +1,6 @@
 #include "station/valve_attempt.h"
 
-#include "pump/valve_status.h"
+#include "pump/valve_position.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -30,30 +30,34 @@ struct BatchHistory {
 /// Also sets the fields of `assessment` that do not depend on the events.
 BatchHistory scan_history(std::string_view batch_prefix, std::span<const Command> commands,
                           ValveAssessment& assessment) {
+  const auto is_own = [batch_prefix](const Command& command) {
+    return command.request_id.starts_with(batch_prefix);
+  };
   BatchHistory history;
+  bool has_own_close = false;
   for (const Command& command : commands) {
     const ValveCommandStatus status = make_valve_status(command);
     const ValveOutcome outcome = get_latest_outcome(command);
     const bool is_open = status.command.action == ValveAction::kOpen;
-    const bool is_own = command.request_id.starts_with(batch_prefix);
     const bool is_applied = has_been_applied(command);
-    if (is_own && is_open) {
+    if (is_own(command) && is_open) {
       history = {&command, history.has_interruption || outcome == ValveOutcome::kInterrupted};
       ++assessment.attempt_count;
       assessment.has_expired_attempt = outcome == ValveOutcome::kExpired;
       if (is_without_effect(status.state)) continue;
-      assessment.needs_close = !is_end_of_opening(outcome);
+      has_own_close = false;
       assessment.min_retry_time = status.command.expiry + kAcceptanceMargin + 1s +
                                   status.command.duration * 2 / kDriftDivisor;
       continue;
     }
     if (is_without_effect(status.state)) continue;
-    // Another client's command that is still queued can expire, or be cancelled.
-    if (is_applied || is_own) assessment.needs_close = false;
+    has_own_close |= is_own(command);
     history.has_close |= !is_open;
     history.has_applied_open |= is_open && is_applied;
     history.has_pending_open |= is_open && is_outcome_pending(outcome);
   }
+  assessment.needs_close =
+      !has_own_close && std::ranges::any_of(select_unended_opens(commands), is_own);
   return history;
 }
 

@@ -1,1 +1,1 @@
-fieldmesh_add_test(station LINK fieldmesh::station test_support)
+fieldmesh_add_test(station LINK fieldmesh::daemon fieldmesh::station test_support)

@@ -1,6 +1,10 @@
 // Runs a program against a real controller and real pumps under seeded faults, and checks the
-// invariants of docs/programs.md against what the valve did.
+// invariants of docs/programs.md, the limit and the irrigation record against what the valve did.
+#include "daemon/open_valve_limit.h"
 #include "pump/valve_status.h"
+#include "station/opening_oracle.h"
+#include "station/program_store.h"
+#include "station/recorded_pump.h"
 #include "station/run_decider.h"
 #include "support/transport/holder_testbed.h"
 
@@ -18,9 +22,16 @@ constexpr Duration kMaxOpenTransit = 3s;
 
 class ProgramSimulation : HolderTestbed {
  public:
-  explicit ProgramSimulation(std::uint64_t seed) : HolderTestbed(seed), random_(seed) {
+  /// `has_extended_faults` adds edits of the program, and failed writes and a full outbox at the
+  /// controller.
+  ProgramSimulation(std::uint64_t seed, bool has_extended_faults)
+      : HolderTestbed(seed), random_(seed) {
     if (draw_chance(0.7)) enable_failover({standby_.identity.get_id()});
     observe_commits();
+    standby_.disk.pump_store.set_commit_observer([this](const PumpBatch& batch) {
+      const auto uptime = std::chrono::floor<milliseconds>(environment.now.time_since_epoch());
+      standby_commits_.push_back({batch, {environment.get_wall_time(), /*boot_id=*/0, uptime}});
+    });
     deliver_readings(1);
     start_ = environment.now + 60s;
     for (std::size_t index = 0; index < kStepCount; ++index) {
@@ -28,6 +39,7 @@ class ProgramSimulation : HolderTestbed {
                               .end = kStepDuration * (index + 1),
                               .valves = {{kControllerId}}});
     }
+    if (has_extended_faults) store_program();
   }
 
   void run_and_check() {
@@ -44,6 +56,7 @@ class ProgramSimulation : HolderTestbed {
     }
     EXPECT_TRUE(is_finished_);
     for (std::size_t index = 0; index < kStepCount; ++index) check_result(index);
+    if (!testing::Test::HasFailure()) check_irrigation_record();
     if (testing::Test::HasFailure()) ADD_FAILURE() << log_;
   }
 
@@ -54,6 +67,7 @@ class ProgramSimulation : HolderTestbed {
     Disk disk;
     EventTable events;
     station::ProgramRun run;
+    std::vector<RecordedCommit> commits;
   };
 
   bool draw_chance(double probability) { return std::bernoulli_distribution(probability)(random_); }
@@ -72,10 +86,21 @@ class ProgramSimulation : HolderTestbed {
             std::chrono::floor<milliseconds>(environment.now - host_boot_time_)};
   }
 
-  /// Does what SqlitePumpStore does with its table of events.
+  std::vector<ValveEvent> list_events() const {
+    std::vector<ValveEvent> events;
+    for (const auto& [key, event] : events_) events.push_back(event);
+    return events;
+  }
+
+  /// Does what the daemon does at its start, and SqlitePumpStore with its table of events.
   void observe_commits() {
     node_started_at_ = read_clocks();
+    limit_.emplace(*pump.transport, pump.disk.pump_store,
+                   daemon::OpenValveLimit::Host{[this] { return read_clocks(); },
+                                                [this] { return list_events(); }},
+                   /*max_count=*/1);
     pump.disk.pump_store.set_commit_observer([this](const PumpBatch& batch) {
+      commits_.push_back({batch, read_clocks()});
       std::vector<ValveEvent> events = list_valve_events(batch, read_clocks());
       if (!batch.refilling_ids.empty())
         events.push_back({kNoNode, ValveEventKind::kDataLoss, node_started_at_});
@@ -87,7 +112,66 @@ class ProgramSimulation : HolderTestbed {
     });
   }
 
+  station::Program make_program(WallTime start, std::chrono::seconds step_duration) const {
+    const auto time = std::chrono::floor<std::chrono::seconds>(start.time_since_epoch());
+    return {run_.program_name, time % std::chrono::days(1), 0x7F, "UTC",
+            std::vector(kStepCount, station::ProgramStep{"North", step_duration})};
+  }
+  void store_program() {
+    const station::PumpDirectory directory(directory_.get_path());
+    station::ProgramStore::create_file(directory);
+    programs_.emplace(directory);
+    start_ = std::chrono::floor<std::chrono::seconds>(start_);
+    run_.time_zone = "UTC";
+    const WallTime start =
+        environment.wall_origin + std::chrono::floor<WallTime::duration>(start_.time_since_epoch());
+    programs_->save_program(make_program(start, kStepDuration), run_, read_clocks());
+  }
+  /// Does what the scheduler does before it advances the runs. Only the first run is simulated.
+  void start_due_runs() {
+    if (first_run_key_ && !run_.request_prefix.empty())
+      programs_->update_run(*first_run_key_, run_, /*is_finished=*/false);
+    const station::StoredProgram stored = programs_->load_program(run_.program_name);
+    for (const auto& start : programs_->list_due_starts(stored, environment.get_wall_time()))
+      programs_->start_run(programs_->load_timetable(stored.program), start, read_clocks());
+    const std::vector<station::RunKey> keys = programs_->list_unfinished_runs();
+    ASSERT_FALSE(keys.empty()) << "the start has no run";
+    if (!std::exchange(first_run_key_, keys.front()))
+      planned_run_ = programs_->find_run(keys.front()).value().run;
+    if (run_.request_prefix.empty()) {
+      planned_run_.is_stopped = run_.is_stopped;
+      run_ = planned_run_;
+    }
+    ASSERT_EQ(programs_->find_run(keys.front())->run.get_duration(), kStepDuration * kStepCount);
+    EXPECT_FALSE(keys.front().is_stopped) << "an edit has stopped the run";
+    if (has_shifted_batches_ || environment.now >= start_ + run_.get_duration()) return;
+    EXPECT_EQ(std::ranges::count(std::span(keys).subspan(1), false, &station::RunKey::is_missed), 0)
+        << "two runs overlap";
+  }
+
+  /// Sends an open as the daemon does.
+  tl::expected<MessageId, SendError> send_open(const ValveCommand& open,
+                                               std::string_view request_id = {},
+                                               const OpenOrigin& origin = {}) {
+    limit_->check_open(kControllerId, std::nullopt);
+    const auto id = pump.transport->send_valve_command(kControllerId, open, request_id, origin);
+    if (id) limit_->record_open(kControllerId, open.expiry + open.duration);
+    return id;
+  }
+  bool is_other_open_refused() {
+    try {
+      limit_->check_open(NodeId{999}, std::nullopt);
+      return false;
+    } catch (const client::RequestFailure&) {
+      return true;
+    }
+  }
+
   void advance_run() {
+    if (programs_ && (run_.request_prefix.empty() || environment.now >= edited_start_)) {
+      edited_start_ = kNever;
+      start_due_runs();
+    }
     if (run_.request_prefix.empty()) {
       // The station reads the start from the wall clock, which is right at that time.
       run_.set_occurrence({"start", environment.get_wall_time() -
@@ -100,27 +184,29 @@ class ProgramSimulation : HolderTestbed {
     station::PumpSnapshot snapshot{.clocks = read_clocks(),
                                    .node_start_uptime = node_started_at_.uptime,
                                    .boot_stream = token.boot_stream,
+                                   .events = list_events(),
                                    .store = pump.disk.pump_store,
                                    .has_request = [&stored](const std::string& id) {
                                      return std::ranges::count(stored, id, &Command::request_id) >
                                             0;
                                    }};
-    for (const auto& [key, event] : events_) snapshot.events.push_back(event);
     station::RunDecider decider(run_, snapshot);
     const std::vector<station::RunCommand> commands = decider.decide_commands();
     is_finished_ = decider.is_finished();
     for (const station::RunCommand& command : commands) {
       OpenOrigin origin{.is_automatic = true};
-      if (command.command.action == ValveAction::kOpen) {
+      const bool is_open = command.command.action == ValveAction::kOpen;
+      if (is_open) {
         origin.token = token;
         origin.run_start = token.read_at - decider.get_guarded_time();
       }
-      const auto id = pump.transport->send_valve_command(kControllerId, command.command,
-                                                         command.request_id, origin);
+      const auto id = is_open ? send_open(command.command, command.request_id, origin)
+                              : pump.transport->send_valve_command(kControllerId, command.command,
+                                                                   command.request_id, origin);
       is_finished_ &= id.has_value();
       if (!id) continue;
       log_action(command.request_id);
-      if (command.command.action == ValveAction::kOpen)
+      if (is_open)
         open_batches_[*id] = std::stoul(command.request_id.substr(run_.request_prefix.size()));
     }
     if (run_.is_stopped && is_finished_ && !stopped_at_) stopped_at_ = environment.now;
@@ -140,7 +226,14 @@ class ProgramSimulation : HolderTestbed {
                                  &ProgramSimulation::roll_back_pump,
                                  &ProgramSimulation::roll_back_controller,
                                  &ProgramSimulation::pause_program};
-    (this->*kFaults[random_() % kFaults.size()])();
+    constexpr std::array kExtendedFaults{&ProgramSimulation::edit_program,
+                                         &ProgramSimulation::fail_controller_writes,
+                                         &ProgramSimulation::fill_outbox};
+    if (programs_ && draw_chance(0.35)) {
+      (this->*kExtendedFaults[random_() % kExtendedFaults.size()])();
+    } else {
+      (this->*kFaults[random_() % kFaults.size()])();
+    }
     has_fault_ = true;
   }
 
@@ -166,8 +259,7 @@ class ProgramSimulation : HolderTestbed {
     }
     log_action("open");
     if (draw_chance(0.7)) cut_controller();
-    if (pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 100s, 3s}))
-      record_takeover(/*is_close=*/false);
+    if (send_open({ValveAction::kOpen, 100s, 3s})) record_takeover(/*is_close=*/false);
     pause_program();
   }
   void restart_controller() {
@@ -212,10 +304,11 @@ class ProgramSimulation : HolderTestbed {
     repairs_.emplace(environment.now + 95s, [this] {
       const Disk image = controller.disk;
       if (draw_chance(0.7)) send_close(standby_);
-      repairs_.emplace(environment.now + 5s, [this, image] {
+      repairs_.emplace(environment.now + 5s, [this, image, image_time = environment.now] {
         if (draw_chance(0.3)) {
           log_action("controller rollback to the failover");
           replace_disk(controller, image);
+          openings_.record_controller_loss(image_time, environment.now);
         } else if (draw_chance(0.5)) {
           restart_controller();
         }
@@ -245,7 +338,8 @@ class ProgramSimulation : HolderTestbed {
   /// The controller can reveal only a loss of something that it has seen.
   void roll_back_pump() {
     log_action("pump image");
-    PumpImage image{draw_chance(0.2) ? Disk{} : pump.disk, events_, run_};
+    PumpImage image{draw_chance(0.2) ? Disk{} : pump.disk, events_, run_, commits_};
+    if (image.disk.pump_store.load_controllers().empty()) image.commits.clear();
     image.disk.pump_store.set_disk_full(false);
     const std::size_t count = pump.read_numbers().size();
     if (draw_chance(0.5)) send_close(pump);
@@ -258,6 +352,8 @@ class ProgramSimulation : HolderTestbed {
       log_action("pump rollback");
       replace_disk(pump, image.disk);
       events_ = image.events;
+      commits_ = image.commits;
+      openings_.record_data_loss(environment.now + kMaxOpenTransit);
       // programs.db can be on the same file system. Nothing can reveal a pause that it loses.
       if (!run_.is_stopped && !has_clock_step_ && draw_chance(0.6)) {
         run_ = image.run;
@@ -276,15 +372,51 @@ class ProgramSimulation : HolderTestbed {
   void roll_back_controller() {
     if (disk_fault_count_++ > 0 && has_pump_rollback_) return;
     log_action("controller image");
-    schedule_repair(120s, [this, image = draw_chance(0.3) ? Disk{} : controller.disk] {
+    schedule_repair(120s, [this, image = draw_chance(0.3) ? Disk{} : controller.disk,
+                           image_time = environment.now] {
       log_action("controller rollback");
       replace_disk(controller, image);
+      openings_.record_controller_loss(image_time, environment.now);
     });
   }
   void pause_program() {
     if (!is_in_run() || draw_chance(0.4)) return;
     log_action("pause");
     run_.is_stopped = true;
+  }
+
+  /// The new definition has other steps, and a start in the next two minutes.
+  void edit_program() {
+    if (!is_in_run()) return;
+    log_action("edit");
+    if (first_run_key_ && !run_.request_prefix.empty())
+      programs_->update_run(*first_run_key_, run_, /*is_finished=*/false);
+    const auto delay = std::chrono::floor<milliseconds>(draw_duration(120s));
+    station::ProgramRun timetable{.program_name = run_.program_name, .time_zone = "UTC"};
+    timetable.batches.push_back({.end = 1h, .valves = {{kControllerId}}});
+    programs_->save_program(make_program(environment.get_wall_time() + delay, 20min), timetable,
+                            read_clocks());
+    edited_start_ = environment.now + delay;
+  }
+  void fail_controller_writes() {
+    log_action("failed writes at the controller");
+    controller.disk.flash.inject_io_errors(0, UINT32_MAX);
+    if (draw_chance(0.3)) {
+      fail_over();
+    } else if (draw_chance(0.4)) {
+      fill_disk();
+    }
+    schedule_repair(150s, [this, begin = environment.now] {
+      openings_.record_controller_loss(begin, environment.now);
+      log_action("end of the failed writes");
+      controller.disk.flash.inject_io_errors(0, 0);
+      if (draw_chance(0.6)) restart_controller();
+    });
+  }
+  void fill_outbox() {
+    log_action("full outbox");
+    while (controller.send_message()) continue;
+    if (draw_chance(0.5)) send_operator_command();
   }
 
   /// Records each command that the controller applies, with the resolution of a tick.
@@ -298,6 +430,10 @@ class ProgramSimulation : HolderTestbed {
       EXPECT_TRUE(has_shifted_batches_ ||
                   environment.now <= start_ + kStepDuration * (*opening_batch_ + 1))
           << "P1";
+    }
+    if (controller.is_valve_open && !has_pump_rollback_) {
+      EXPECT_TRUE(is_other_open_refused()) << "P2";
+      EXPECT_NE(pump.transport->get_valve_state(kControllerId).position, ValvePosition::kClosed);
     }
     const bool is_reachable = !path.settings.drop_filter && path.unreachable_ids.empty();
     if (!is_reachable || !stopped_at_) reachable_since_stop_ = environment.now;
@@ -330,6 +466,13 @@ class ProgramSimulation : HolderTestbed {
     if (!close_time || is_applied) opening_batch_.reset();
     const MessageId id =
         is_applied ? valve.get_results()[valve.get_results().size() - 1].command_id : MessageId{};
+    if (!is_same_boot) openings_.record_end(environment.now, "restart");
+    if (is_applied && close_time) {
+      openings_.record_open(id, environment.now, environment.get_wall_time());
+    } else if (!close_time) {
+      openings_.record_end(environment.now,
+                           is_applied ? "close" : (is_failsafe ? "failsafe" : "duration"));
+    }
     if (is_failsafe || (is_applied && !close_time)) {
       log_action(is_failsafe ? "valve: fail-safe" : "valve: closed");
       // A close of the owner from before the start precedes each open of the run.
@@ -362,6 +505,24 @@ class ProgramSimulation : HolderTestbed {
     EXPECT_TRUE(result != WateringResult::kMissed || !has_opened_[index]);
   }
 
+  void check_irrigation_record() {
+    // An operator's last open ends, and its report arrives.
+    for (const Instant end = environment.now + 20min;
+         controller.is_valve_open && environment.now < end;)
+      run_tick();
+    for (int tick = 0; tick < 10; ++tick) run_tick();
+    EXPECT_TRUE(has_fault_ || !is_other_open_refused());
+    const std::array directories{
+        write_pump_directory(directory_.get_path() / "pump", commits_),
+        write_pump_directory(directory_.get_path() / "standby", standby_commits_)};
+    for (const std::size_t count : {1, 2}) {
+      const auto waterings =
+          station::query_waterings(std::span(directories).first(count), station::SiteIndex(), {});
+      openings_.check_waterings(waterings, has_clock_step_);
+      EXPECT_TRUE(has_fault_ || std::ranges::all_of(waterings, &station::Watering::is_exact));
+    }
+  }
+
   std::mt19937_64 random_;
   Pump& standby_ = *pumps[1];
   std::string log_;
@@ -380,8 +541,19 @@ class ProgramSimulation : HolderTestbed {
   Instant start_{};
   station::ProgramRun run_{.program_name = "night"};
   bool is_finished_ = false;
+  std::optional<daemon::OpenValveLimit> limit_;
+  std::vector<RecordedCommit> commits_;
+  std::vector<RecordedCommit> standby_commits_;
+
+  TemporaryDirectory directory_;
+  /// Only with the extended faults.
+  std::optional<station::ProgramStore> programs_;
+  std::optional<station::RunKey> first_run_key_;
+  station::ProgramRun planned_run_;
+  Instant edited_start_ = kNever;
 
   // The truth.
+  OpeningOracle openings_;
   std::map<MessageId, std::size_t> open_batches_;
   ValveVersion version_;
   std::optional<Instant> close_time_;
@@ -397,15 +569,22 @@ class ProgramSimulation : HolderTestbed {
   Instant reachable_since_stop_{};
 };
 
-TEST(ProgramFaultTest, RunKeepsItsInvariants) {
+void check_seeds(bool has_extended_faults) {
   constexpr std::uint64_t kSeedCount = 250;
   // It is 0 unless the tests are shuffled.
   const std::uint64_t first_seed =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kSeedCount : 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + kSeedCount && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = first_seed;
+       seed < first_seed + kSeedCount && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    std::make_unique<ProgramSimulation>(seed)->run_and_check();
+    std::make_unique<ProgramSimulation>(seed, has_extended_faults)->run_and_check();
   }
+}
+
+TEST(ProgramFaultTest, RunKeepsItsInvariants) { check_seeds(/*has_extended_faults=*/false); }
+
+TEST(ProgramFaultTest, RunKeepsThemUnderEditsAndAFailingController) {
+  check_seeds(/*has_extended_faults=*/true);
 }
 
 }  // namespace
