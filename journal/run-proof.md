@@ -38,7 +38,16 @@ and the closes 1.4, 1.4 and 1.7 s after a pause. In 0.4.0 only about 370 of them
 
 It fails under six mutations: no comparison of counts, no wait for the pump's position, a trusted restart in a failover, a foreign movement as an override, an unproven miss, and a stop that skips a valve with a queued open.
 The last two passed at first, until it also rolled back the run's record and paused after an operator's open. It uses `RunDecider`, so it cannot be built against 0.4.0.
-It has one controller and no daemon, so it checks neither the limit nor the export.
+It has one controller, so it checks the limit by asking for a second valve whenever the first is open. It replays the pumps' commits into SQLite, and compares the irrigation record with each opening.
+A second set of seeds adds edits through `ProgramStore`, failed writes at the controller, and a full outbox.
+The record's check found a later series that passed as the same log after a rollback (seed 44), and `restart` for an opening whose close the flash had refused.
+In 5,000 further seeds it found a report that a failed write had delayed by 5 s (75798), and a refilled report that was dated by another clock (76214).
+
+**One predicate.** `select_unended_opens()` says which opens may hold a valve open, for the status, the limit and a stop. The three earlier tests differed: the limit ignored a late outcome,
+and the status counted an `unknown` close without any open.
+
+**A close on a failing flash** is forgotten at the next boot, like one that a rollback removes. The pump's own record, the count in RAM or the distrust of a restart covers it, except within a failover that the pump has not noticed.
+That is the remaining case above. The pump may even hear the controller throughout, so distrusting a restart after its silence would not close it.
 
 **What an independent test of the fix found.** A controller that restarted before the status of the run's own open arrived had an unexplained movement, and stayed dry. The pump now waits for that open's report.
 A lost disk or a restart during a move was dated at the next status's boot, which could be a plain restart in a later run. It is now dated no later than when the pump found it.

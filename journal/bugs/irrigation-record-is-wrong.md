@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A clock step of 15 minutes in an opening of 30 s gave 15.50 minutes with `exact` 1, and a step back gave 0. | It subtracted times of two clocks. | `measure_interval()` removes the step, by the origins of the reports' ranges or else by the host's boot clock. With neither, the row has its planned duration and is inexact. |
-| A full outbox gave 0 minutes with `exact` 1, at the end of the backlog. | A report's send time was taken for the time of its event. | A time is exact only if the command's own times confirm it, or the other report of an elapsed opening, or an outbox that was nearly empty. Otherwise the row spans from the acceptance to the pump's first knowledge of the end. |
+| A full outbox gave 0 minutes with `exact` 1, at the end of the backlog. | A report's send time was taken for the time of its event. | A time is exact only if the command's own times confirm it, or the other report of an elapsed opening. Otherwise the row spans from the acceptance to the pump's first knowledge of the end. |
 | Merged with a backup, it listed an open that had expired. | The merge saw only the rows that existed. | It compares each directory's copy of the command. |
 | Over HTTP it was in order of acceptance. | Only the command line merged and sorted. | `query_waterings()` does both. |
 | The id `program/orchard/1` was exported as `program orchard`, and a token's cancel as `operator`. | The requester was parsed from the request id, which a cancel's close lacks. | `command_details.requester`. Only the commands of 0.4.0 are still parsed. |
@@ -18,4 +18,4 @@ A flag in a report that has waited: it would be exact, but says nothing about th
 
 **What remains.** A report that waits for a full outbox passes as exact if the command's status was lost for as long. If the controller's disk loses the end of an opening that its pump has not seen either, the end is a `restart`.
 
-**Tests.** `test_irrigation_export.py` and `OpeningEndTest`.
+**Tests.** `test_irrigation_export.py`, `OpeningEndTest`, and the oracle of `ProgramFaultTest`.

@@ -48,7 +48,7 @@ bool may_be_prompt(const StoredReport& report, const Command& command) {
   return time >= command.created_at - kMaxSendTimeError && time <= latest + kMaxSendTimeError;
 }
 
-/// True if the times of `command`, which is of the same pump, confirm the time of its report.
+/// True if the times of `command` confirm the time of its report.
 bool is_prompt(const StoredReport& report, const Command& command) {
   // The end of an opening overwrites the time of the first outcome.
   return may_be_prompt(report, command) &&
@@ -56,8 +56,9 @@ bool is_prompt(const StoredReport& report, const Command& command) {
           report.get_send_time() <= command.created_at + kMaxSendTimeError);
 }
 
-/// True if `next`, which reports a command, has not waited for the controller's outbox.
-bool is_prompt_end(const StoredReport& start, const StoredReport& next) {
+/// True if the outbox had room before `next`, which reports a command. A full one drops the report
+/// of an earlier end.
+bool has_outbox_room(const StoredReport& start, const StoredReport& next) {
   const InboxMessage& message = next.stored.message;
   if (const auto command = next.pump->store.find_command(message.source, next.report.command_id)) {
     if (is_prompt(next, *command)) return true;
@@ -125,9 +126,9 @@ class WateringReader {
     if (interval && (is_start_exact || is_clock_steady(open, start->get_send_time().value())))
       limit_end(watering, start->get_send_time().value() + *interval);
     if (next && next->report.command_id != open.id && interval < duration &&
-        is_prompt_end(*start, *next)) {
+        has_outbox_room(*start, *next)) {
       watering.is_exact &= interval.has_value();
-      end_by_command(watering, next->report);
+      end_by_command(watering, *next);
     } else {
       // A controller that has lost power reports the end only after its next boot.
       watering.is_exact = false;
@@ -147,13 +148,18 @@ class WateringReader {
            !pump_.clock_steps.may_have_stepped({open.created_at, time});
   }
 
-  void end_by_command(Watering& watering, const ValveReport& report) const {
+  void end_by_command(Watering& watering, const StoredReport& next) const {
+    const ValveReport& report = next.report;
     watering.end_reason = report.action == ValveAction::kOpen ? "replaced" : "close";
     watering.ended_by = "unknown";
+    bool is_time_confirmed = false;
     for (const PumpRecords& pump : pumps_) {
-      if (const auto command = pump.store.find_command(watering.controller, report.command_id))
-        watering.ended_by = describe_requester(*command);
+      const auto command = pump.store.find_command(watering.controller, report.command_id);
+      if (!command) continue;
+      watering.ended_by = describe_requester(*command);
+      is_time_confirmed |= is_prompt(next, *command);
     }
+    watering.is_exact &= is_time_confirmed;
   }
 
   std::string_view describe_inexact_end(const Command& open,

@@ -99,7 +99,8 @@ std::optional<WallTime::duration> measure_clock_offset(const StoredReport& first
                                                        const StoredReport& second) {
   const InboxMessage& first_message = first.stored.message;
   const InboxMessage& second_message = second.stored.message;
-  if (is_same_series(first_message.id.stream, second_message.id.stream)) {
+  const bool is_one_boot = is_same_series(first_message.id.stream, second_message.id.stream);
+  if (is_one_boot) {
     const auto left = first.pump->find_range(first_message);
     const auto right = second.pump->find_range(second_message);
     // A range ends at a step. Those of version 0.4.0 and earlier have no origins, and do not.
@@ -114,6 +115,9 @@ std::optional<WallTime::duration> measure_clock_offset(const StoredReport& first
   // Version 0.2.0 has recorded no boots.
   if (!left && !right) return WallTime::duration{};
   if (!left || !right || left->id != right->id) return std::nullopt;
+  // A send time without a bound has the controller's stored origin, which may be of any clock.
+  if (!is_one_boot && (first_message.sent_error == 0ms || second_message.sent_error == 0ms))
+    return std::nullopt;
   return right->started_at - left->started_at;
 }
 
@@ -172,7 +176,7 @@ std::optional<WallTime::duration> measure_interval(const StoredReport& first,
   const auto begin = first.get_send_time();
   const auto end = second.get_send_time();
   const auto offset = begin && end ? measure_clock_offset(first, second) : std::nullopt;
-  if (!offset) return std::nullopt;
+  if (!offset || *end - *begin - *offset < -kClockJitter) return std::nullopt;
   return *end - *begin - *offset;
 }
 

@@ -150,6 +150,21 @@ TEST_F(ProgramProofTest, RollbackWithinAnUnnoticedFailoverHidesAStandbysClose) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_opened), "is_opened");
 }
 
+// The same known issue: a flash that refuses every write is an image from before the close.
+TEST_F(ProgramProofTest, FailedWritesWithinAnUnnoticedFailoverHideAStandbysClose) {
+  path.settings.drop_filter = drop_downward;
+  controller.send_messages(1);
+  run_for(50s);
+  controller.disk.flash.inject_io_errors(0, UINT32_MAX);
+  close_at_standby();
+  controller.disk.flash.inject_io_errors(0, 0);
+  controller.restart_node();
+  path.settings.drop_filter = {};
+  deliver_readings(1);
+  const bool is_opened = try_run_open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_opened), "is_opened");
+}
+
 TEST_F(ProgramProofTest, RollbackOfThePumpOverAnUndeliveredCloseWithdrawsTheOpen) {
   const Disk image = pump.disk;
   deliver_readings(1);

@@ -462,6 +462,9 @@ class ProgramSimulation : HolderTestbed {
                              controller.get_time() < *close_time_;
     if (opening_batch_ && !is_applied && is_same_boot && !close_time && !is_failsafe)
       has_elapsed_[*opening_batch_] = true;
+    // A command can follow the end of the duration within one tick.
+    if (is_same_boot && close_time_ && *close_time_ <= controller.get_time())
+      openings_.record_end(environment.now, "duration");
     close_time_ = close_time;
     if (!close_time || is_applied) opening_batch_.reset();
     const MessageId id =

@@ -214,9 +214,9 @@ def test_cost_of_a_watering_does_not_grow_with_the_history(station):
         station.execute_sql("station.db", f"""
             WITH RECURSIVE series(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM series LIMIT {count})
             INSERT INTO inbox (source, stream, sequence, kind, received_at_ms, payload)
-            SELECT 99, 1, n, 0, {first_ms} + n * 60000, x'' FROM series;
+            SELECT {RELAY}, 1, n, 0, {first_ms} + n * 60000, x'' FROM series;
             INSERT OR IGNORE INTO inbox_minutes
-            SELECT cursor, received_at_ms / 60000 * 60000 FROM inbox WHERE source = 99;""")
+            SELECT cursor, received_at_ms / 60000 * 60000 FROM inbox WHERE stream = 1;""")
 
     year_minutes, now_ms = 365 * 1440, int(time.time()) * 1000
     append_minutes(now_ms - (year_minutes + 1) * 60_000, year_minutes)
