@@ -30,6 +30,7 @@ One case remains: only that controller is cut off from a running pump, a standby
 
 **Measured** on four shared cores, with 5 ms added to each sync of the pump, for 3,333 valves of which 3,331 are off. The opens were stored 0.8, 1.3 and 1.6 s after the start,
 and the closes 1.4, 1.4 and 1.7 s after a pause. In 0.4.0 only about 370 of them ever got an open.
+`benchmark_large_block.py` repeats this with 1,666 controllers running. One run of three rounds, on three shared cores, met its limits of 5 s and 3 s.
 
 **What `ProgramFaultTest` found** in the new code.
 

@@ -87,6 +87,7 @@ def test_step_and_pause_store_their_commands_in_time(farm_station):
         wait_until(lambda: count_rows(station, f"{opens} EXCEPT {closes}") == 0)
         durations_s.append((open_s, time.time() - pause_time))
         applied_count = count_rows(station, select_valves(f"{is_own} AND valve_outcome = 1"))
-        print(f"{len(CONTROLLER_IDS)} opens in {open_s:.2f} s, {count_rows(station, closes)} closes "
+        close_count = count_rows(station, closes)
+        print(f"{len(CONTROLLER_IDS)} opens in {open_s:.2f} s, {close_count} closes "
               f"in {durations_s[-1][1]:.2f} s; {applied_count} valves have answered so far")
     assert all(open_s < MAX_OPEN_S and close_s < MAX_CLOSE_S for open_s, close_s in durations_s)
