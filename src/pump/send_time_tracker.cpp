@@ -110,7 +110,7 @@ void SendTimeTracker::update_origin() {
   if (!origin_.get_origin()) return;
   PumpTime& origin = state_.position_time.origin;
   const bool has_origin = origin != PumpTime{};
-  const Duration delay = measure_sample_delay();
+  Duration delay = measure_sample_delay();
   const bool has_handshake = session_start_ && earliest_origin_;
   const bool is_refuted =
       has_handshake &&
@@ -120,6 +120,9 @@ void SendTimeTracker::update_origin() {
   const bool is_kept = has_origin && may_be_transit && !is_refuted && !origin_.has_converged();
   is_origin_current_ |= !is_kept || delay <= kMaxOriginJitter;
   if (is_kept) return;
+  // A message's uptime is rounded down, so its sample may be a second late. The bound has half.
+  if (has_origin && delay > Duration{} && delay <= kMaxOriginJitter && !is_refuted)
+    delay = std::max(delay - kRoundingError / 2, Duration{});
   origin = to_pump_time(to_unix_time(origin) + delay);
   if (has_origin && std::chrono::abs(delay) > kMaxOriginError) {
     if (has_handshake) {

@@ -194,6 +194,24 @@ TEST_F(SendTimeTest, ErrorBoundCoversTwoDelaysWithinTheRouteEstimate) {
   EXPECT_LE(message.sent_error, error + 2s);
 }
 
+TEST_F(SendTimeTest, RoundedUptimesDoNotMoveTheOriginBeyondTheErrorBound) {
+  for (int step = 0; step < 10; ++step) {
+    // The pump forgets the handshake's sample, and gets only uptimes with one fraction of a second.
+    pump.restart_node();
+    send_readings(10, 30s);
+    path.settings.is_reachable = false;
+    send_readings(11, 1100ms);
+    path.settings.is_reachable = true;
+    run_for(30s);
+  }
+  const std::vector<InboxMessage> messages = pump.read_messages();
+  ASSERT_EQ(messages.size(), expected_times.size());
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    const auto error = to_wall_time(messages[index].sent_at).value() - *expected_times[index];
+    ASSERT_LE(std::abs(error / 1ms), messages[index].sent_error / 1ms) << "reading " << index;
+  }
+}
+
 TEST_F(SendTimeTest, ErrorBoundIsSmallOnAFastRouteAndUnknownForAStoredOrigin) {
   send_readings(2);
   EXPECT_GE(pump.read_messages().at(1).sent_error, 1s);
