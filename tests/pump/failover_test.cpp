@@ -166,6 +166,67 @@ TEST_F(FailoverTest, BacklogOfAnyLengthToAQueueingStandbyIsPaced) {
   EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 8));
 }
 
+TEST_F(FailoverTest, LoadedPathToAStandbyCarriesEachSegmentOnce) {
+  path.settings = {.route_cost = 55, .latency = 10s, .receipt_delay = 4s};
+  path.unreachable_ids = {kPumpId};
+  path.history.clear();
+  send_readings(10);
+  EXPECT_EQ(path.count_segments(SegmentType::kHello), 1U);
+  EXPECT_EQ(path.count_segments(SegmentType::kUpControl), 1U);
+  EXPECT_EQ(path.count_segments(SegmentType::kProbe), 0U);
+  EXPECT_EQ(path.count_segments(SegmentType::kUpApplication), 10U);
+}
+
+TEST_F(FailoverTest, LostAnswersDoNotStopTheBacklogToAQueueingStandby) {
+  path.unreachable_ids = {kPumpId};
+  path.settings.latency = 4s;
+  controller.send_messages(8);
+  while (standby.read_numbers(MessageKind::kStandby).size() < 2) run_for(1s);
+  path.settings.drop_filter = drop_downward;
+  run_for(21s);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby).size(), 3U);
+}
+
+TEST_F(FailoverTest, BacklogOnALongRouteStartsSlowlyAndThenUsesAnIdlePath) {
+  path.settings.route_cost = 40;
+  path.unreachable_ids = {kPumpId};
+  controller.send_messages(50);
+  while (get_standby_id() == kNoNode) run_for(1s);
+  run_for(25s);
+  EXPECT_EQ(controller.acknowledged.size(), 2U);
+  run_for(30s);
+  EXPECT_EQ(controller.acknowledged.size(), 50U);
+}
+
+TEST_F(FailoverTest, LateAnswerOfAReachableOwnerStartsNoHandshakeWithAStandby) {
+  path.history.clear();
+  path.settings.latency = 14s;
+  send_readings(2);
+  EXPECT_EQ(path.count_segments(SegmentType::kHello), 0U);
+}
+
+TEST(StandbyChoiceTest, DistantControllersShareStandbysAtSimilarDistances) {
+  const auto count_at_second_standby = [](std::uint32_t first_cost, std::uint32_t second_cost) {
+    int count = 0;
+    for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+      HolderTestbed testbed(seed);
+      const NodeId first_id = testbed.pumps[1]->identity.get_id();
+      const NodeId second_id = testbed.pumps[2]->identity.get_id();
+      testbed.enable_failover({first_id, second_id});
+      testbed.run_for(10s);
+      testbed.controller.get_network().route_costs = {{first_id, first_cost},
+                                                      {second_id, second_cost}};
+      testbed.path.unreachable_ids = {kPumpId};
+      testbed.run_for(75s);
+      count += testbed.controller.transport->get_standby_id() == second_id ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_THAT(count_at_second_standby(40, 42), testing::AllOf(testing::Ge(10), testing::Le(26)));
+  EXPECT_EQ(count_at_second_standby(20, 42), 0);
+  EXPECT_EQ(count_at_second_standby(5, 4), 40);
+}
+
 TEST_F(FailoverTest, HandshakeWithTheStandbyPrecedesTheTimeout) {
   path.silent_ids = {kPumpId};
   path.history.clear();

@@ -17,8 +17,8 @@ constexpr Duration kMinStandbyOutage = 30s;
 constexpr Duration kSilentOwnerRetryInterval = 30s;
 /// A shorter loss of a route is taken for a repair.
 constexpr Duration kMinRouteLoss = 10s;
-/// Spreads the handshakes of a pump's controllers.
-constexpr Duration kFailoverSpread = 10s;
+/// Spreads the first pages of a pump's controllers. A long route spreads them further.
+constexpr Duration kMinFailoverSpread = 10s;
 /// Just above the reading interval, so that a controller with readings sends no probe.
 constexpr Duration kMaxOpenValveSilence = 35s;
 constexpr Duration kOwnerProbeInterval = 10s;
@@ -48,6 +48,7 @@ void FailoverDetector::update_state(const OwnerState& owner) {
   const bool is_silent = owner.unreachable_since || owner.is_answer_due || now >= first_probe_at;
   if (is_active_ || standbys_.empty() || !is_silent) silent_since_.reset();
   if (!is_active_ && !standbys_.empty() && is_silent && !silent_since_) silent_since_ = now;
+  has_route_ = !owner.unreachable_since;
   track_standbys();
   timeout_at_ = compute_timeout(owner);
   if (now < timeout_at_) return;
@@ -78,7 +79,8 @@ Instant FailoverDetector::get_deadline() const {
 Instant FailoverDetector::get_expectation_time() const {
   // A recovering owner is probably just busy with the handshakes and backlogs of its controllers.
   if (!silent_since_ || timeout_at_ == kNever || is_recovering_) return kNever;
-  return *silent_since_ + (timeout_at_ - *silent_since_) / 3;
+  // Congestion explains a silence of some round trips, but no lost route.
+  return *silent_since_ + (timeout_at_ - *silent_since_) * (has_route_ ? 2 : 1) / 3;
 }
 
 bool FailoverDetector::is_standby_reachable() const {
@@ -111,8 +113,10 @@ Instant FailoverDetector::compute_timeout(const OwnerState& owner) const {
     timeout_at = std::min(timeout_at, std::max(*silent_since_ + kFailoverTimeout,
                                                *owner.unreachable_since + kMinRouteLoss));
   }
+  const Duration spread =
+      std::max(context_.estimate_loaded_round_trip(standbys_[0]), kMinFailoverSpread);
   // The public key is uniformly distributed.
-  return timeout_at + kFailoverSpread * context_.identity.certificate.public_key[0] / 256;
+  return timeout_at + spread * context_.identity.certificate.public_key[0] / 256;
 }
 
 }  // namespace fieldmesh

@@ -29,7 +29,7 @@ class FailoverDetector {
 
   /// True from the timeout until the owner has answered and caught up.
   bool is_failover_active() const { return is_active_; }
-  /// True once the owner has been silent for a third of the timeout.
+  /// True once the owner has been silent for two thirds of the timeout, or one without a route.
   bool is_failover_expected() const { return context_.clock.get_time() >= get_expectation_time(); }
   /// The controller has another owner.
   void reset_state();
@@ -63,6 +63,7 @@ class FailoverDetector {
   Instant probe_at_ = kNever;
   std::uint32_t answer_count_ = 0;
   bool is_active_ = false;
+  bool has_route_ = false;
   /// The owner has not answered since the boot, a move or an outage of all standbys.
   bool is_recovering_ = true;
 };

@@ -16,6 +16,10 @@ constexpr Duration kUnorderedTimeSlice = 10s;
 constexpr int kStandbyPacingFactor = 4;
 /// Two thirds of the usual reading interval, so the backlog of every controller shrinks.
 constexpr Duration kMaxStandbyInterval = 20s;
+/// The queues form only after the first answers. So this many messages of a session are followed by
+/// a loaded round trip, and the interval then halves with each message.
+constexpr unsigned kStandbyStartCount = 2;
+constexpr unsigned kMaxStandbyStartCount = 24;
 
 }  // namespace
 
@@ -23,6 +27,7 @@ void RangeSender::start_session(const ResumePoint& resume_point) {
   request_ = {};
   highest_echo_ = 0;
   clock_retry_count_ = 0;
+  sent_message_count_ = 0;
   window_.record_round_trip(context_.clock.get_time() - session_.get_last_send_time());
   last_ordered_ = resume_point.id;
   prioritize_backlog();
@@ -154,7 +159,8 @@ void RangeSender::handle_state_change() {
 
 Instant RangeSender::get_deadline() const {
   if (is_idle()) return get_send_time();
-  return std::min(get_send_time(), session_.limit_deadline(window_.get_deadline()));
+  return std::min(get_send_time(),
+                  session_.limit_deadline(window_.get_deadline(), window_.get_max_timeout()));
 }
 
 void RangeSender::send_next_segment() {
@@ -169,6 +175,7 @@ void RangeSender::send_next_segment() {
   }
   if (!send_message(get_sent_count(), SegmentPriority::kNormal)) return;
   message_sent_at_ = context_.clock.get_time();
+  if (sent_message_count_ < kMaxStandbyStartCount) ++sent_message_count_;
   if (is_range_open_) return window_.record_send();
   ++early_count_;
   session_.ignore_last_reject();  // The pump cannot open it before the page.
@@ -184,11 +191,12 @@ Instant RangeSender::get_send_time() const {
   const Instant time = is_range_open_ ? window_.get_send_time() : Instant{};
   if (is_page_due() || context_.pump_id != outbox_.get_standby_id()) return time;
   // Only an answer shows what the other controllers of the dead pump have done to the path.
-  if (get_sent_count() > 0 && (!is_range_open_ || window_.get_queueing_delay() > Duration{}))
-    return kNever;
-  return std::max(
-      time, message_sent_at_ +
-                std::min(kStandbyPacingFactor * window_.get_queueing_delay(), kMaxStandbyInterval));
+  if (get_sent_count() > 0 && !is_range_open_) return message_sent_at_ + kMaxStandbyInterval;
+  const unsigned halving_count =
+      std::max<unsigned>(sent_message_count_, kStandbyStartCount) - kStandbyStartCount;
+  const Duration interval = std::max(context_.get_min_timeout() / (1 << halving_count),
+                                     kStandbyPacingFactor * window_.get_queueing_delay());
+  return std::max(time, message_sent_at_ + std::min(interval, kMaxStandbyInterval));
 }
 
 bool RangeSender::has_unsent_segment() const {

@@ -130,6 +130,8 @@ class RangeSender {
   bool is_window_repeated_ = false;
   /// The messages that have followed the page in flight, without waiting for its answer.
   std::uint8_t early_count_ = 0;
+  /// The messages of this session, up to kMaxStandbyStartCount.
+  std::uint8_t sent_message_count_ = 0;
   /// Timeouts since the last answer that have repeated a message.
   std::uint8_t repeat_count_ = 0;
   /// The pages that this session has added to give the pump a less delayed ClockSample.

@@ -8,9 +8,13 @@ namespace {
 /// An exchange is abandoned after this many of the longest retransmission timeouts without an
 /// answer.
 constexpr int kTimeoutFactor = 4;
+/// A pump that has answered the handshake also gets this many that follow its measured round trip.
+constexpr int kOpenTimeoutFactor = 3;
 constexpr Duration kMinRetryInterval = 10s;
 constexpr Duration kWitnessPollInterval = 2s;
 constexpr int kReservedStartCount = 12;
+/// So few controllers are within this route cost of a standby that it can take them all.
+constexpr std::uint32_t kMaxUnsharedCost = 8;
 /// Suffices for an exchange with each holder of a window at kSecondarySessionRate.
 constexpr Duration kHolderWindowDuration = 30min;
 
@@ -26,6 +30,7 @@ SecondarySession::SecondarySession(const TransportContext& context, const FlashM
       valve_(valve),
       standbys_(standbys) {
   context_.pump_id = kNoNode;
+  context_.is_secondary = true;
 }
 
 void SecondarySession::handle_segment(NodeId origin, ByteView segment) {
@@ -189,10 +194,18 @@ void SecondarySession::follow_closer() {
 
 NodeId SecondarySession::choose_standby(NodeId excluded_id) const {
   const Network& network = context_.network;
+  // Each controller inflates the cost of one standby by its own random share. So two standbys at
+  // similar distances share the load.
+  const auto get_weighted_cost = [&](NodeId id) {
+    const std::uint32_t cost = network.get_route_cost(id);
+    const std::uint8_t share = context_.identity.certificate.public_key[1];
+    const bool is_inflated = (id == standbys_[0]) == (share % 2 == 0) && cost > kMaxUnsharedCost;
+    return 256 * cost + (is_inflated ? share * (cost - kMaxUnsharedCost) : 0);
+  };
   NodeId best_id = kNoNode;
   for (const NodeId id : standbys_) {
     if (id != excluded_id && network.is_reachable(id) && is_former_pump(id) &&
-        (best_id == kNoNode || network.get_route_cost(id) < network.get_route_cost(best_id))) {
+        (best_id == kNoNode || get_weighted_cost(id) < get_weighted_cost(best_id))) {
       best_id = id;
     }
   }
@@ -352,10 +365,12 @@ void SecondarySession::end_exchange(bool is_complete) {
 
 void SecondarySession::restart_timeout(Instant start_time) {
   // Each failure doubles the timeout, for a path whose queues delay every answer.
-  timeout_at_ =
-      std::max(start_time, context_.clock.get_time()) +
-      compute_backoff(kTimeoutFactor * context_.get_max_timeout(),
-                      get_or_create_exchange(context_.pump_id).failure_count, kMaxCongestedTimeout);
+  const Duration timeout = std::max(
+      kTimeoutFactor * context_.get_max_timeout(),
+      session_.is_open() ? kOpenTimeoutFactor * ranges_.get_window().get_max_timeout() : 0s);
+  timeout_at_ = std::max(start_time, context_.clock.get_time()) +
+                compute_backoff(timeout, get_or_create_exchange(context_.pump_id).failure_count,
+                                kMaxCongestedTimeout);
 }
 
 }  // namespace fieldmesh

@@ -102,6 +102,7 @@ class SecondarySession final : private ControlSource {
   void handle_reply(ByteView segment);
   void handle_valve_segment(ByteView payload);
   /// Returns the reachable standby with the cheapest route, other than `excluded_id`, or kNoNode.
+  /// Long routes of similar cost are chosen at random.
   NodeId choose_standby(NodeId excluded_id) const;
   /// Starts, changes or ends the session with a standby.
   void follow_failover();

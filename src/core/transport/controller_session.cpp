@@ -75,7 +75,9 @@ void ControllerSession::expedite_hello() {
   if (!initiator_) hello_deadline_ = earliest_hello_;
   if (demand_ != Demand::kNone) return;
   demand_ = Demand::kNew;
-  if (initiator_) hello_deadline_ = std::min(hello_deadline_, last_sent_at_ + kMinHelloTimeout);
+  // The hello in flight was discardable, unless the session is secondary.
+  if (initiator_ && !context_.is_secondary)
+    hello_deadline_ = std::min(hello_deadline_, last_sent_at_ + kMinHelloTimeout);
 }
 
 void ControllerSession::expedite_segments() {
@@ -85,10 +87,11 @@ void ControllerSession::expedite_segments() {
 }
 
 void ControllerSession::send_hello() {
-  // The handshakes of idle controllers yield to messages.
+  // The handshakes of idle controllers yield to messages. A secondary one cannot be repeated soon.
   if (!initiator_) last_normal_at_ = context_.clock.get_time();
+  const bool is_required = context_.is_secondary ? !initiator_ : demand_ == Demand::kNew;
   const auto priority =
-      demand_ == Demand::kNew ? SegmentPriority::kNormal : choose_retry_priority(std::nullopt);
+      is_required ? SegmentPriority::kNormal : choose_retry_priority(std::nullopt);
   if (demand_ == Demand::kNew) demand_ = Demand::kHelloSent;
   // The first retries of idle controllers are usually due to the other handshakes.
   if (hello_timeout_count_ >= (demand_ == Demand::kNone ? kIdleHelloTimeoutCount : 1))
@@ -210,12 +213,17 @@ SegmentPriority ControllerSession::choose_retry_priority(std::optional<Duration>
   return SegmentPriority::kNormal;
 }
 
+Duration ControllerSession::get_max_hello_timeout() const {
+  return std::max(context_.get_max_timeout(),
+                  context_.estimate_loaded_round_trip(context_.pump_id));
+}
+
 Instant ControllerSession::compute_hello_deadline() const {
   const std::int64_t cost = context_.network.get_route_cost(context_.pump_id);
-  const Duration timeout = kMinHelloTimeout + kHelloTimeoutPerCost * cost;
-  return context_.clock.get_time() +
-         context_.add_jitter(
-             compute_backoff(timeout, hello_timeout_count_, context_.get_max_timeout()));
+  const Duration timeout =
+      std::max(kMinHelloTimeout + kHelloTimeoutPerCost * cost, context_.get_min_timeout());
+  return context_.clock.get_time() + context_.add_jitter(compute_backoff(
+                                         timeout, hello_timeout_count_, get_max_hello_timeout()));
 }
 
 void ControllerSession::transmit_segment(ByteView segment, SegmentPriority priority) {

@@ -37,11 +37,11 @@ class ControllerSession {
   void reset_session();
 
   Instant get_hello_deadline() const {
-    return initiator_ ? limit_deadline(hello_deadline_) : hello_deadline_;
+    return initiator_ ? limit_deadline(hello_deadline_, get_max_hello_timeout()) : hello_deadline_;
   }
-  /// Shortens a retransmission timer that started while the route was longer.
-  Instant limit_deadline(Instant deadline) const {
-    return std::min(deadline, last_sent_at_ + context_.get_max_timeout() * 5 / 4);
+  /// Shortens a retransmission timer that started while `max_timeout` was longer.
+  Instant limit_deadline(Instant deadline, Duration max_timeout) const {
+    return std::min(deadline, last_sent_at_ + max_timeout * 5 / 4);
   }
   /// The route has appeared: schedules the first hello, or cancels the backoff of a repeated one.
   void schedule_hello();
@@ -94,6 +94,7 @@ class ControllerSession {
     bool is_rejectable = false;
   };
 
+  Duration get_max_hello_timeout() const;
   Instant compute_hello_deadline() const;
   /// Fills in the fields of `header` that every segment has.
   void seal_and_send(UpHeader header, MessageId id, ByteView payload, SegmentPriority priority);

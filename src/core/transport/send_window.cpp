@@ -18,6 +18,8 @@ constexpr Duration kInitialTimeout = 3s;
 constexpr int kReceiptRouteEstimates = 2;
 /// The limit of that allowance. A lost reading is then still repeated within 30 s.
 constexpr Duration kMaxReceiptTimeout = 20s;
+/// A controller's timeout follows longer round trips up to this limit.
+constexpr Duration kMaxControllerTimeout = 60s;
 
 }  // namespace
 
@@ -129,7 +131,7 @@ void SendWindow::handle_path_change(Duration convergence_time) {
   if (in_flight_count_ > 0) deadline_ = std::min(deadline_, compute_deadline());
 }
 
-Instant SendWindow::compute_deadline() const {
+Duration SendWindow::compute_first_timeout() const {
   Duration timeout =
       std::max(smoothed_round_trip_ + std::max(4 * round_trip_deviation_, smoothed_round_trip_ / 2),
                kMinRetransmitTimeout);
@@ -145,17 +147,30 @@ Instant SendWindow::compute_deadline() const {
   // The measured round trips include the long holds of receipts, which a rotation suspends. The
   // pump may have changed its state some seconds earlier.
   if (context_.clock.get_time() < path_converges_at_ - kRotationRecoveryTime / 2) {
-    timeout = std::min(timeout, kMinRetransmitTimeout + route_estimate / 4);
+    timeout = std::min(timeout, kMinRetransmitTimeout + route_estimate);
   }
   // A controller is answered by receipts, which the mesh may hold.
   if (!is_pump) timeout += context_.network.get_receipt_delay();
+  if (!context_.is_secondary) return timeout;
+  // The queues towards a standby grow within one round trip, as a failover spreads.
+  return std::max({timeout, context_.get_min_timeout(), get_latest_round_trip() * 3 / 2});
+}
+
+Duration SendWindow::get_max_timeout() const {
+  const Duration limit = context_.get_max_timeout();
+  if (context_.identity.is_pump()) return scale_interval(limit);
+  const Duration allowance = context_.network.is_low_power() ? kMaxReceiptTimeout : Duration{};
+  const Duration congested_limit = context_.is_secondary
+                                       ? kMaxControllerTimeout
+                                       : std::min(scale_interval(allowance), kMaxControllerTimeout);
+  return std::max(limit, std::min(compute_first_timeout(), congested_limit));
+}
+
+Instant SendWindow::compute_deadline() const {
   // The mesh needs two timeouts to route around a dead relay, and traffic should follow at once.
   const unsigned backoff_count = std::max(timeout_count_, 1U) - 1;
-  // A controller's retries are discardable, so they need not wait for a long round trip.
-  Duration limit =
-      is_pump ? scale_interval(context_.get_max_timeout()) : context_.get_max_timeout();
-  if (awaits_held_receipt) limit = std::max(limit, std::min(timeout, kMaxReceiptTimeout));
-  timeout = compute_backoff(timeout, backoff_count, limit);
+  const Duration timeout =
+      compute_backoff(compute_first_timeout(), backoff_count, get_max_timeout());
   return context_.clock.get_time() + context_.add_jitter(timeout);
 }
 

@@ -34,6 +34,8 @@ class SendWindow {
   /// Returns `interval`, or a multiple of the round trip if the path is slower than that. One
   /// slow round trip is not enough, because a segment may have waited for the end of an outage.
   Duration scale_interval(Duration interval) const;
+  /// The limit of the backoff.
+  Duration get_max_timeout() const;
   Duration get_latest_round_trip() const { return latest_round_trips_[0]; }
   /// Returns what the latest round trip exceeds that of a path without queueing by.
   Duration get_queueing_delay() const {
@@ -71,6 +73,7 @@ class SendWindow {
   Duration get_queueing_threshold() const;
   bool is_queueing(Duration round_trip) const { return round_trip > get_queueing_threshold(); }
   void adjust_size(std::size_t completed_count);
+  Duration compute_first_timeout() const;
   Instant compute_deadline() const;
 
   const TransportContext& context_;

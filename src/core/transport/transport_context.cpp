@@ -3,6 +3,13 @@
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
+namespace {
+
+constexpr int kLoadedRouteEstimates = 4;
+/// A lost segment is then still repeated before the next reading.
+constexpr Duration kMaxLoadedRoundTrip = 25s;
+
+}  // namespace
 
 bool TransportContext::is_either_revoked(NodeId peer) const {
   return revocations.is_revoked(peer) || revocations.is_revoked(identity.get_id());
@@ -21,6 +28,14 @@ tl::expected<void, SendError> TransportContext::check_message(NodeId destination
   if (!identity.is_pump()) return {};  // Readings wait for a revoked pump's successor.
   if (revocations.is_excluded(destination)) return tl::unexpected(SendError::kDestinationRevoked);
   return {};
+}
+
+Duration TransportContext::estimate_loaded_round_trip(NodeId pump) const {
+  return std::min(kLoadedRouteEstimates * network.estimate_round_trip(pump), kMaxLoadedRoundTrip);
+}
+
+Duration TransportContext::get_min_timeout() const {
+  return is_secondary ? estimate_loaded_round_trip(pump_id) : Duration{};
 }
 
 Duration TransportContext::get_max_timeout() const {

@@ -21,12 +21,19 @@ struct TransportContext {
   Observer& observer;
   /// The pump that a controller obeys now; kNoNode on a pump.
   NodeId pump_id = identity.pump_id;
+  /// True in a SecondarySession.
+  bool is_secondary = false;
 
   /// True if this node or `peer` is revoked.
   bool is_either_revoked(NodeId peer) const;
   /// The checks of Node::send_message() that both roles share.
   [[nodiscard]] tl::expected<void, SendError> check_message(NodeId destination,
                                                             ByteView payload) const;
+  /// Returns the round trip to `pump` while all controllers at this distance send to it at once, as
+  /// in a cold start or a failover.
+  Duration estimate_loaded_round_trip(NodeId pump) const;
+  /// The shortest retransmission timeout: the loaded round trip if `is_secondary`, and otherwise 0.
+  Duration get_min_timeout() const;
   /// The longest retransmission timeout while there is no sign of congestion.
   Duration get_max_timeout() const;
   std::uint64_t generate_u64() const;

@@ -86,6 +86,21 @@ TEST_F(SendWindowTest, TimeoutAllowsForAReceiptOnALongRouteOnlyInLowPower) {
   EXPECT_LT(measure_timeout(), 10s);
 }
 
+TEST_F(SendWindowTest, RoundTripAboveTheBackoffLimitCausesNoRetries) {
+  const auto count_retries = [this](Duration latency) {
+    path.settings = {.route_cost = 45, .latency = latency, .receipt_delay = 4s};
+    for (int count = 0; count < 12; ++count) {
+      if (count == 4) path.history.clear();
+      controller.send_messages(1);
+      run_for(40s);
+    }
+    return path.count_segments(SegmentType::kProbe) +
+           path.count_segments(SegmentType::kUpApplication) - 8;
+  };
+  EXPECT_EQ(count_retries(7s), 0U);
+  EXPECT_EQ(count_retries(15s), 0U);
+}
+
 TEST_F(SendWindowTest, NewReadingsArriveWhileAllAnswersAreLost) {
   path.settings.drop_filter = drop_downward;
   for (MessageNumber count = 1; count <= 20; ++count) {
