@@ -37,6 +37,12 @@ constexpr std::chrono::duration<double> kPacingDoublingTime = 5s;
 constexpr double kMaxPacingFactor = 8;
 /// After a longer pause, a keepalive would cost almost as much airtime as a message.
 constexpr seconds kMaxPacingInterval = 36s;
+/// Guests arrive from one side, where the queues delay only a few of the pump's own controllers.
+constexpr int kQueuedShareDivisor = 32;
+/// While that lasts, all guests together send one reading in this many frame times, if they can
+/// wait.
+constexpr int kGuestFrameTimes = 32;
+constexpr seconds kMaxGuestInterval = 45s;
 /// Send times that are this close may be simultaneous.
 constexpr seconds kBurstTime = 3s;
 /// Readings that are closer than this many frame times wait in the queues of any field.
@@ -60,11 +66,12 @@ double DemandMeter::Group::compute_decay(Instant now) const {
   return pacing_requested_at ? std::exp2((*pacing_requested_at - now) / kPacingHalfLife) : 0;
 }
 
-bool DemandMeter::Group::are_readings_older_than(Duration age, Instant now) const {
+bool DemandMeter::Group::are_readings_older_than(Duration age, Instant now,
+                                                 int share_divisor) const {
   const auto late_count = std::ranges::count_if(senders, [&](const auto& entry) {
     return entry.second.age > age && now - entry.second.heard_at <= kMaxAgeValidity;
   });
-  return late_count * kLateShareDivisor > std::ssize(senders);
+  return late_count * share_divisor > std::ssize(senders);
 }
 
 void DemandMeter::record_reading(NodeId controller, seconds sent_at, Duration age, bool is_guest) {
@@ -97,13 +104,15 @@ void DemandMeter::update_feedback() {
     });
   }
   const double own_load = compute_load(own_);
-  is_delayed_ = own_.are_readings_older_than(kRequestAge, now);
+  is_delayed_ = own_.are_readings_older_than(kRequestAge, now, kLateShareDivisor);
   if (is_delayed_) guests_.record_pacing_request(now);
   if (now >= request_at_ && is_delayed_ && own_load <= 1) request_pacing();
   const seconds own_interval = compute_pacing_interval(own_, own_load);
   own_.feedback = {own_interval > 0s, own_interval > 0s ? own_interval : compute_spread()};
   const seconds guest_interval = compute_pacing_interval(guests_, own_load + compute_load(guests_));
-  guests_.feedback = {guest_interval > 0s, guest_interval};
+  if (own_.are_readings_older_than(kRequestAge, now, kQueuedShareDivisor)) queued_at_ = now;
+  guests_.feedback = {guest_interval > 0s,
+                      guest_interval > 0s ? guest_interval : compute_guest_interval()};
 }
 
 double DemandMeter::compute_load(const Group& group) const {
@@ -128,12 +137,21 @@ void DemandMeter::request_pacing() {
 seconds DemandMeter::compute_pacing_interval(const Group& group, double load) const {
   // Pacing makes these readings later, so only the requester can tell when it may end.
   const Instant now = clock_.get_time();
-  if (load <= 1 || !group.are_readings_older_than(kMaxTimelyAge, now)) return {};
+  if (load <= 1 || !group.are_readings_older_than(kMaxTimelyAge, now, kLateShareDivisor)) return {};
   const Duration base_interval = std::ssize(group.senders) * DemandFeedback::kPacedMessageCount *
                                  kPacedFrameTimes * network_.get_frame_time();
   const auto interval = std::min<std::chrono::duration<double>>(group.pacing_factor * base_interval,
                                                                 kMaxPacingInterval);
   return std::chrono::round<seconds>(group.compute_decay(now) * interval);
+}
+
+seconds DemandMeter::compute_guest_interval() const {
+  if (!queued_at_) return {};
+  const auto interval =
+      std::min<Duration>(std::ssize(guests_.senders) * kGuestFrameTimes * network_.get_frame_time(),
+                         kMaxGuestInterval);
+  return std::chrono::floor<seconds>(
+      std::exp2((*queued_at_ - clock_.get_time()) / kPacingHalfLife) * interval);
 }
 
 seconds DemandMeter::compute_spread() const {

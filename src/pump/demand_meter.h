@@ -47,7 +47,8 @@ class DemandMeter {
     void record_pacing_request(Instant now);
     /// Returns the share of the pacing at the last request that remains at `now`.
     double compute_decay(Instant now) const;
-    bool are_readings_older_than(Duration age, Instant now) const;
+    /// True if that holds for over one sender in `share_divisor`.
+    bool are_readings_older_than(Duration age, Instant now, int share_divisor) const;
   };
 
   void update_feedback();
@@ -56,6 +57,7 @@ class DemandMeter {
   void request_pacing();
   /// Zero if `group` needs no pacing at the demand `load`.
   std::chrono::seconds compute_pacing_interval(const Group& group, double load) const;
+  std::chrono::seconds compute_guest_interval() const;
   std::chrono::seconds compute_spread() const;
 
   Clock& clock_;
@@ -63,6 +65,8 @@ class DemandMeter {
   Group own_;
   Group guests_;
   bool is_delayed_ = false;
+  /// When the readings of some of the pump's own controllers last waited in queues.
+  std::optional<Instant> queued_at_;
   Instant update_at_{};
   Instant request_at_{};
 };

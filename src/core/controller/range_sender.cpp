@@ -14,11 +14,15 @@ constexpr Duration kUnorderedTimeSlice = 10s;
 /// delay. That bounds the queues for any number of controllers, and makes the controllers take
 /// turns.
 constexpr int kStandbyPacingFactor = 4;
-/// Two thirds of the usual reading interval, so the backlog of every controller shrinks.
-constexpr Duration kMaxStandbyInterval = 20s;
-/// The queues form only after the first answers. So this many messages of a session are followed by
-/// a loaded round trip, and the interval then halves with each message.
-constexpr unsigned kStandbyStartCount = 2;
+/// Up to kMaxDeferredMessageCount messages wait this long each. At the usual reading interval, a
+/// controller then sends no faster than it reads, and the oldest message of any goes first.
+constexpr Duration kMaxStandbyInterval = 45s;
+constexpr std::size_t kMaxDeferredMessageCount = 2;
+/// Two thirds of the usual reading interval, so a longer backlog shrinks.
+constexpr Duration kMaxBacklogInterval = 20s;
+/// The queues form only after the first answers. So the interval starts at this many loaded round
+/// trips, and halves with each message.
+constexpr int kStandbyStartFactor = 4;
 constexpr unsigned kMaxStandbyStartCount = 24;
 
 }  // namespace
@@ -190,13 +194,19 @@ Instant RangeSender::get_send_time() const {
   if (!has_unsent_segment()) return kNever;
   const Instant time = is_range_open_ ? window_.get_send_time() : Instant{};
   if (is_page_due() || context_.pump_id != outbox_.get_standby_id()) return time;
+  return std::max(time, message_sent_at_ + compute_standby_interval());
+}
+
+Duration RangeSender::compute_standby_interval() const {
+  const Duration limit = get_backlog_count() - get_sent_count() > kMaxDeferredMessageCount
+                             ? kMaxBacklogInterval
+                             : kMaxStandbyInterval;
   // Only an answer shows what the other controllers of the dead pump have done to the path.
-  if (get_sent_count() > 0 && !is_range_open_) return message_sent_at_ + kMaxStandbyInterval;
-  const unsigned halving_count =
-      std::max<unsigned>(sent_message_count_, kStandbyStartCount) - kStandbyStartCount;
-  const Duration interval = std::max(context_.get_min_timeout() / (1 << halving_count),
-                                     kStandbyPacingFactor * window_.get_queueing_delay());
-  return std::max(time, message_sent_at_ + std::min(interval, kMaxStandbyInterval));
+  if (get_sent_count() > 0 && !is_range_open_) return limit;
+  const Duration start_interval =
+      kStandbyStartFactor * context_.get_min_timeout() / (1 << sent_message_count_);
+  return std::min(limit, std::max({start_interval, window_.get_guest_interval(),
+                                   kStandbyPacingFactor * window_.get_queueing_delay()}));
 }
 
 bool RangeSender::has_unsent_segment() const {

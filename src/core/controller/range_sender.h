@@ -78,6 +78,8 @@ class RangeSender {
   bool is_page_only_clock_sample() const;
   /// When the next page or message may be sent, or kNever if there is none.
   Instant get_send_time() const;
+  /// The time between two messages to a standby. Requires an unsent message.
+  Duration compute_standby_interval() const;
   /// Returns false if a later answer has overtaken this one.
   bool record_answer(std::uint16_t echo, bool is_behind);
   /// Takes a request for the current page.

@@ -138,7 +138,8 @@ struct DemandFeedback {
   static constexpr int kPacedMessageCount = 4;
 
   /// If set, each sends at most kPacedMessageCount messages per `interval`. Otherwise, they spread
-  /// the readings that they offer at the same instant over `interval`, which is usually zero.
+  /// the readings that they offer at the same instant over `interval`, which is usually zero. A
+  /// standby's guests instead send one message per `interval`, unless their backlog is long.
   bool is_overloaded = false;
   std::chrono::seconds interval{};
 };

@@ -41,6 +41,8 @@ class SendWindow {
   Duration get_queueing_delay() const {
     return std::max(get_latest_round_trip() - get_queueing_threshold(), Duration{});
   }
+  /// The time that a standby asks for between the messages of each guest.
+  Duration get_guest_interval() const { return feedback_.interval; }
   /// True if the oldest message in flight is lost, given that the peer lacks it and has a segment
   /// that was sent `echo_age` ago.
   bool is_loss_proven(Duration echo_age) const;
