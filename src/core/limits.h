@@ -200,12 +200,12 @@ inline constexpr Duration kConfirmationPeriod = 10min;
 inline constexpr int kWakeTimeStrobePeriods = 80;
 /// Each hop of a rotation takes about two intervals, and 250 hops must fit in 60 s.
 inline constexpr Duration kMaxSampleInterval = 64ms;
-/// From this load level, 12 packets a second, a relay samples twice as often. It needs a solar
-/// panel anyway, and its senders would collide. On a slower profile, the level has the same
+/// From this load level, 6 packets a second, a relay samples twice as often, and twice again for
+/// each doubling of it, or its senders would collide. On a slower profile, the level has the same
 /// airtime.
-inline constexpr int kBusyRelayLoad = 48;
-/// From this level, it samples four times as often, and still cannot catch up on a backlog.
-inline constexpr int kSaturatedRelayLoad = 4 * kBusyRelayLoad;
+inline constexpr int kBusyRelayLoad = 24;
+/// From this level, a relay cannot catch up on a backlog with samples alone.
+inline constexpr int kSaturatedRelayLoad = 192;
 /// The handshakes after a boot are far cheaper between nodes that are awake.
 inline constexpr Duration kBootAwakeTime = 20s;
 

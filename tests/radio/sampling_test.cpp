@@ -129,6 +129,24 @@ TEST_F(SamplingTest, PreambleCoversTheErrorOfAnEnergySampleTime) {
   EXPECT_TRUE(send_at(kPhase + kSampleInterval - 300us, request).answered_at);
 }
 
+TEST_F(SamplingTest, UnicastThatMissesItsSampleSendsNothing) {
+  TransmitRequest request = make_unicast(1, 0, kDataChannel);
+  request.start = {Instant{kPhase}, kSampleInterval};
+  request.strobe_duration = kGfsk2m.get_max_strobe_period() + 2 * kGfsk2m.turnaround;
+  field.medium.advance_to(kPhase - 300us);
+  field.medium.start_transmit(2, make_broadcast(2));
+  EXPECT_EQ(field.run_request(1, request).status, TransmitStatus::kChannelBusy);
+  EXPECT_EQ(field.medium.get_usage(1).transmit_time, 0us);
+}
+
+TEST_F(SamplingTest, SenderThatCannotWakeInTimeAimsAtTheNextSample) {
+  field.medium.configure_listening(1, make_sampling_settings(1, 5ms));
+  TransmitRequest request = make_unicast(1, 0, kDataChannel);
+  request.start = {Instant{kPhase}, kSampleInterval};
+  field.medium.advance_to(kPhase - 10us);
+  EXPECT_EQ(field.run_request(1, request).status, TransmitStatus::kSent);
+}
+
 TEST_F(SamplingTest, ListensForOneMoreWindowAfterACallForAnotherNode) {
   send_at(kPhase + 10us, make_unicast(1, 99, kDataChannel));
   EXPECT_EQ(measure_listen_time(30ms), 400us + 10us + 64us + kSampleWindow);

@@ -17,6 +17,9 @@ constexpr Duration kControlProbeInterval = 60s;
 constexpr Duration kQuietProbeInterval = 1s;
 /// A jammed node searches after this many failures, because its neighbour may not know of the jam.
 constexpr unsigned kJammedSearchFailureCount = 2;
+/// Loss bursts and collisions make many links suspect for less than this. A search that succeeds
+/// takes both ends off kControlChannel for a part of the time, which causes more failures.
+constexpr Duration kSuspectSearchDelay = 3s;
 constexpr unsigned kHandshakeSearchFailureCount = 4;
 
 }  // namespace
@@ -86,8 +89,10 @@ bool ChannelSelector::try_start_search(const Neighbor& neighbor, bool is_awake) 
   }
   // Interference below the threshold of the energy measurement shows only in lasting failures.
   // Only a link with a session becomes suspect.
-  const bool keeps_failing = neighbor.has_session() ? neighbor.quality.is_suspect()
-                                                    : failure_count >= kHandshakeSearchFailureCount;
+  const bool keeps_failing =
+      neighbor.has_session() ? neighbor.quality.is_suspect() &&
+                                   neighbor.quality.get_failure_duration() >= kSuspectSearchDelay
+                             : failure_count >= kHandshakeSearchFailureCount;
   return keeps_failing && failure_count % 4 == 0 && suspect_search_budget_.try_consume_token(now);
 }
 

@@ -1,5 +1,6 @@
 #include "core/link/duty_cycle.h"
 
+#include <bit>
 #include <utility>
 
 namespace fieldmesh {
@@ -18,7 +19,7 @@ constexpr unsigned kSearchAttemptPeriod = 4;
 /// On a congested channel, one request in this many has no gaps. A receiver beyond the congestion
 /// misses most others with its energy samples.
 constexpr unsigned kGaplessPeriod = 4;
-constexpr int kMaxSampleMultiplier = 4;
+constexpr int kMaxSampleMultiplier = 16;
 constexpr std::uint16_t kUrgentBackoffSlotCount = 8;
 /// After this many failures, a neighbour that should be awake is strobed at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
@@ -244,8 +245,8 @@ void DutyCycle::record_report(Neighbor& neighbor, const ReceiverReport& report) 
 int DutyCycle::get_sample_multiplier(std::uint8_t load) const {
   const auto scaled_load = static_cast<int>(load * kGfsk2m.bits_per_second /
                                             environment_.settings.profile.bits_per_second);
-  if (scaled_load >= kSaturatedRelayLoad) return kMaxSampleMultiplier;
-  return scaled_load >= kBusyRelayLoad ? 2 : 1;
+  const auto factor = static_cast<unsigned>(scaled_load / kBusyRelayLoad);
+  return std::min(1 << std::bit_width(factor), kMaxSampleMultiplier);
 }
 
 Duration DutyCycle::get_sample_interval(std::uint8_t load) const {

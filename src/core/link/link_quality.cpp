@@ -14,6 +14,8 @@ constexpr std::uint8_t kRefusalsPerBurst = 2;
 constexpr int kMaxFailureHalves = 16;
 constexpr Cost kAvoidanceCost = 18 * kUnitCost;
 constexpr unsigned kMaxCountedAttempts = 32;
+/// Most loss bursts end within this time.
+constexpr Duration kMaxFailureGap = 500ms;
 constexpr Duration kMaxProbeInterval = 10min;
 
 /// The cost before any measurement. It rises steeply near the sensitivity limit, where weak
@@ -69,6 +71,10 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
   }
 }
 
+void LinkQuality::expire_failures(Instant now, Instant heard_at) {
+  if (!is_suspect_ && heard_at > retry_at_ && now - retry_at_ > kMaxFailureGap) clear_failures();
+}
+
 void LinkQuality::update_suspicion(Instant now, Duration timeout) {
   if (has_failure_evidence_) timeout -= kLinkSuspicionTimeout;
   const unsigned min_count =
@@ -88,8 +94,7 @@ Cost LinkQuality::get_cost() const {
 
 bool LinkQuality::is_probe_due(Instant now) const {
   return failure_count_ == 0 ||
-         now - retry_at_ >=
-             std::min<Duration>(2 * (retry_at_ - first_failure_at_), kMaxProbeInterval);
+         now - retry_at_ >= std::min<Duration>(2 * get_failure_duration(), kMaxProbeInterval);
 }
 
 bool LinkQuality::has_failed(Instant now, Instant heard_at) const {

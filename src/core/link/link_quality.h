@@ -35,6 +35,11 @@ class LinkQuality {
   }
   /// The number of consecutive transmissions that got no answer.
   unsigned get_failure_count() const { return failure_count_; }
+  /// From the first of those transmissions to the end of the backoff after the last.
+  Duration get_failure_duration() const { return retry_at_ - first_failure_at_; }
+  /// Forgets the failures before a pause if the neighbour has been heard since, at `heard_at`.
+  /// Otherwise separate loss bursts on a rarely used link would add up to one lasting failure.
+  void expire_failures(Instant now, Instant heard_at);
   /// True if transmissions have failed for longer than most loss bursts last. Routes avoid such a
   /// link but keep it as their last resort, because a retraction disturbs every node behind it.
   bool is_suspect() const { return is_suspect_; }

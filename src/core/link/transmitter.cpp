@@ -173,6 +173,7 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   const Duration backoff_unit = scheduler_.draw_backoff_unit(
       classify_frame(*neighbor, frame_type_), result.status,
       is_awake ? Duration{} : duty_cycle_.get_sample_interval(neighbor->load.level));
+  if (neighbor->is_alive()) neighbor->quality.expire_failures(now, neighbor->heard_at);
   neighbor->quality.record_result(result, flow_, now, backoff_unit);
   return neighbor;
 }

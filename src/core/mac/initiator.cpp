@@ -116,7 +116,8 @@ void Initiator::schedule_attempt() {
     } else if (control_channel_ == kAlternateControlChannel) {
       schedule->anchor -= context_.profile.get_visit_offset();
     }
-    const Instant start = schedule->get_next(context_.phy.to_node_time(now));
+    const Duration lead_time = context_.is_listening_continuously() ? Duration{} : kWakeUpLeadTime;
+    const Instant start = schedule->get_next(context_.phy.to_node_time(now + lead_time));
     phase_end_ = std::max(now, context_.phy.to_radio_time(start));
   }
   if (phase_end_ - kWakeUpLeadTime <= now) return start_backoff();
@@ -169,6 +170,7 @@ void Initiator::access_channel() {
   if (busy_count_ > 0 && data_channel_ != kControlChannel && hopper_.is_avoided(control_channel_))
     return schedule_attempt();
   sample_channel();
+  if (has_missed_sample()) return fail_attempt(TransmitStatus::kChannelBusy);
   if (const std::optional<RadioInstant> deferral = find_deferral()) {
     set_timer(draw_repeat_time(*deferral));
   } else if (!context_.phy.is_carrier_busy()) {
@@ -185,6 +187,14 @@ void Initiator::access_channel() {
     // The backoff starts after the slot that was found busy.
     set_timer(context_.phy.get_time() + context_.profile.backoff_slot + draw_backoff());
   }
+}
+
+bool Initiator::has_missed_sample() const {
+  // The last strobe period of an attempt is only for a receiver that its start has woken.
+  const Duration max_delay =
+      get_strobe_duration(control_channel_) - context_.profile.get_max_strobe_period();
+  return request_->start && !is_broadcast() && max_delay > Duration{} &&
+         context_.phy.get_time() > phase_end_ + max_delay;
 }
 
 void Initiator::start_sending() {

@@ -54,6 +54,9 @@ class Initiator {
   /// Sets TransmitResult::was_channel_busy, once per request.
   void sample_channel();
   void access_channel();
+  /// True if a busy carrier or a dwell has delayed a scheduled unicast beyond the receiver's
+  /// sample.
+  bool has_missed_sample() const;
   void start_sending();
   void repeat_strobe();
   void start_strobe(bool is_first);

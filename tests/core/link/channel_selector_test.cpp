@@ -59,5 +59,23 @@ TEST_F(ChannelSelectorTest, JammedNodeSearchesOnlyIfTheChannelIsNotCongested) {
   EXPECT_EQ(build_request().strobe_duration, 0ms);
 }
 
+TEST_F(ChannelSelectorTest, SuspectLinkIsSearchedOnlyAfterLongerFailures) {
+  neighbor.state = LinkState::kReady;
+  neighbor.quality.set_signal(20);
+  const auto record_failures = [this](int count) {
+    for (; count > 0; --count) {
+      mesh.run_for(200ms);
+      neighbor.quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow,
+                                     environment.get_time(), {});
+      neighbor.quality.update_suspicion(environment.get_time(), kLinkSuspicionTimeout);
+    }
+  };
+  record_failures(8);
+  ASSERT_TRUE(neighbor.quality.is_suspect());
+  EXPECT_FALSE(build_request().prefers_alternate_control);
+  record_failures(8);
+  EXPECT_TRUE(build_request().prefers_alternate_control);
+}
+
 }  // namespace
 }  // namespace fieldmesh::test

@@ -39,5 +39,18 @@ TEST(LinkSuspicion, WeakLinkNeedsMoreFailures) {
   EXPECT_EQ(measure_suspicion_delay(quality, true), 210ms);
 }
 
+TEST(LinkSuspicion, SeparateLossBurstsAddUpOnlyIfTheNeighborIsNotHeard) {
+  for (const bool is_heard : {true, false}) {
+    LinkQuality quality;
+    quality.set_signal(20);
+    for (Instant now{10s}; now < Instant{90s}; now += 10s) {
+      quality.expire_failures(now, is_heard ? now - 1s : Instant{});
+      quality.record_result(kFailure, kControlFlow, now, {});
+      quality.update_suspicion(now, kLinkSuspicionTimeout);
+    }
+    EXPECT_NE(quality.is_suspect(), is_heard);
+  }
+}
+
 }  // namespace
 }  // namespace fieldmesh
