@@ -76,7 +76,8 @@ TEST(Codec, Status) {
   const std::string fields = "fe 00000005 00000006 000007" + repeat_digit('b', 16);
   check_codec(status, encode_status, parse_status, "01" + fields, 29);
   status.restart_radius = 14;
-  check_codec(status, encode_status, parse_status, "e1" + fields, 29);
+  status.restart_age_s = 3;
+  check_codec(status, encode_status, parse_status, "e1" + fields + "03", 30);
   status.restart_radius = 0;
 
   status.is_query = false;

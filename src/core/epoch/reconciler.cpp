@@ -30,7 +30,8 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   sender.quality.set_signal(std::min(snr_db, status->snr_db));
   sender.session.boot_id = status->boot_id;
   sender.session.beacon_counter = status->beacon_counter;
-  links_.restart_watch.handle_radius(status->restart_radius, environment_.get_time());
+  links_.restart_watch.handle_radius(status->restart_radius, status->restart_age_s,
+                                     environment_.get_time());
   const bool is_ready = receive_key(sender, *status);
 
   // The source of a catch-up learns that it is over.
@@ -164,7 +165,8 @@ FrameBuffer Reconciler::seal_status(Neighbor& neighbor, bool is_query, std::int8
                        .digest = state.digest,
                        .is_unconfirmed = is_state_unconfirmed(),
                        .has_final_key_order = has_final_key_order(),
-                       .restart_radius = links_.restart_watch.get_radius(environment_.get_time())};
+                       .restart_radius = links_.restart_watch.get_radius(environment_.get_time()),
+                       .restart_age_s = links_.restart_watch.get_age_s(environment_.get_time())};
   if (links_.keys.has_key() && key_manager_.may_share_key(neighbor.id)) {
     const EpochKey& key = links_.keys.get_adopted_key();
     status.key = {key.commitment, key_manager_.wrap_key_for(neighbor)};

@@ -26,6 +26,7 @@ LinkPayload encode_status(const StatusMessage& status) {
       .write_u32(status.beacon_counter)
       .write_u24(to_underlying(status.epoch))
       .write_bytes(status.digest);
+  if (status.restart_radius > 0) writer.write_u8(status.restart_age_s);
   if (status.key) writer.write_bytes(status.key->commitment).write_bytes(status.key->wrap);
   return payload;
 }
@@ -42,6 +43,7 @@ std::optional<StatusMessage> parse_status(ByteView payload) {
                        .is_unconfirmed = (flags & kUnconfirmedFlag) != 0,
                        .has_final_key_order = (flags & kFinalKeyOrderFlag) != 0,
                        .restart_radius = static_cast<std::uint8_t>(flags >> kRestartRadiusShift)};
+  if (status.restart_radius > 0) status.restart_age_s = reader.read_u8();
   if ((flags & kKeyFlag) != 0) {
     status.key = {reader.read_array<KeyCommitment>(), reader.read_array<KeyWrap>()};
   }

@@ -25,6 +25,8 @@ struct StatusMessage {
   bool has_final_key_order = false;
   /// RestartWatch::get_radius().
   std::uint8_t restart_radius = 0;
+  /// RestartWatch::get_age_s(). It is sent only with a `restart_radius` above 0.
+  std::uint8_t restart_age_s = 0;
 };
 
 LinkPayload encode_status(const StatusMessage& status);

@@ -18,17 +18,23 @@ class RestartWatch {
 
   /// The radius for this node's statuses.
   std::uint8_t get_radius(Instant now) const { return now < announced_until_ ? radius_ : 0; }
+  /// The whole seconds since that restart, for the same statuses.
+  std::uint8_t get_age_s(Instant now) const {
+    return static_cast<std::uint8_t>(std::min<Duration>(now - restarted_at_, kBootTime) / 1s);
+  }
   bool is_active(Instant now) const { return now < active_until_; }
   /// Returns true once for each radius that the next hops must get.
   bool take_announcement() { return std::exchange(is_announcement_due_, false); }
 
-  void handle_radius(std::uint8_t radius, Instant now) {
+  void handle_radius(std::uint8_t radius, std::uint8_t age_s, Instant now) {
     if (radius == 0) return;
     active_until_ = now + kWatchTime;
     if (radius == 1 || (radius <= radius_ + 1 && now < announced_until_ + kHoldTime)) return;
     radius_ = static_cast<std::uint8_t>(radius - 1);
     announced_until_ = now + kRelayTime;
-    repeated_until_ = now + kBootTime;
+    // Without `age_s`, each of the 15 hops could repeat the announcement for another kBootTime.
+    restarted_at_ = std::max(restarted_at_, now - age_s * 1s);
+    repeated_until_ = restarted_at_ + kBootTime;
     is_announcement_due_ = true;
   }
   /// Returns true if a next hop that is selected at `now` must be queried, because it has missed
@@ -51,6 +57,7 @@ class RestartWatch {
   Instant announced_until_{kBootTime};
   /// Zero for this node's own boot, which each new session reports.
   Instant repeated_until_{};
+  Instant restarted_at_{};
   Instant active_until_{kWatchTime};
   std::uint8_t radius_ = kMaxRadius;
   bool is_announcement_due_ = false;
