@@ -13,7 +13,7 @@ class ConfirmationTracker {
   ConfirmationTracker(const PumpContext& context, const SummarySource& source)
       : context_(context), source_(source) {}
 
-  std::size_t get_awaited_count() const { return awaited_ids_.size(); }
+  const std::vector<NodeId>& get_awaited_ids() const { return awaited_ids_; }
 
   void handle_state_change();
   /// Awaits the unconfirmed controllers of `table`, except for those that were silent at the order

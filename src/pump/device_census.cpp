@@ -28,19 +28,33 @@ bool DeviceCensus::is_counted(NodeId id, NodeId reporter) const {
           !revocations_.is_revoked(reporter));
 }
 
+bool DeviceCensus::is_heard(NodeId id) const {
+  const auto reporter = heard_devices_.get_reporters().find_pump(id);
+  return reporter && is_counted(id, *reporter);
+}
+
+std::uint32_t DeviceCensus::compute_unheard_hash(const ConfirmationTable& own_table) const {
+  std::uint32_t hash = 0;
+  for (const NodeId id : expected_ids_) {
+    // is_counted() is true for every unrevoked id of the site list.
+    if (!heard_devices_.get_reporters().find_pump(id) && id != own_id_ &&
+        find_table_entry(own_table, id) == nullptr && !revocations_.is_revoked(id))
+      hash += hash_device_id(id);
+  }
+  return hash;
+}
+
 std::uint32_t DeviceCensus::get_hash(const ConfirmationTable& own_table) {
   const std::array<std::uint64_t, 3> revisions{revocations_.get_revision(),
                                                heard_devices_.get_revision(), own_table.size()};
   if (std::exchange(hashed_revisions_, revisions) == revisions) return hash_;
   hash_ = hash_device_id(own_id_);
-  const PumpTable& reporters = heard_devices_.get_reporters();
-  reporters.visit_entries(kNoNode, [this](NodeId id, NodeId reporter) {
+  heard_devices_.get_reporters().visit_entries(kNoNode, [this](NodeId id, NodeId reporter) {
     if (is_counted(id, reporter)) hash_ += hash_device_id(id);
     return true;
   });
   for (const TableEntry& entry : own_table) {
-    const auto reporter = reporters.find_pump(entry.id);
-    if (!(reporter && is_counted(entry.id, *reporter)) && !revocations_.is_revoked(entry.id))
+    if (!is_heard(entry.id) && !revocations_.is_revoked(entry.id))
       hash_ += hash_device_id(entry.id);
   }
   return hash_;

@@ -9,11 +9,12 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::size_t kMaxOwnTokenCount = 256;
 /// Statuses and heartbeats take less than this part of a link's rate.
 constexpr int kBacklogDivisor = 4;
-/// Fewer echoes fit in a summary's second fragment, and give more exact bounds.
-constexpr int kMinBootEchoCount = 28;
+constexpr int kMaxLostEchoCount = 3;
+/// The neighbours of a failed pump lose their links up to this far apart. A roll call accepts a
+/// summary of this age, so that one round answers them all.
+constexpr std::chrono::milliseconds kRollCallSlack = 25s;
 
 }  // namespace
 
@@ -24,15 +25,14 @@ void FreshnessTracker::add_pump(NodeId pump_id) {
   peer.received_at = context_.clock.get_time();
   peer.expected_since = peer.received_at;
   // A roll call that is still repeated reaches this pump too.
-  if (is_roll_call_open()) {
-    peer.contact.challenged_at = roll_call_at_;
-    peer.challenged_at = peer.received_at;
-  }
+  if (is_roll_call_open()) peer.contact.challenged_at = roll_call_at_;
+  // It echoes a clock that is new to it without a challenge.
+  peer.challenged_at = peer.received_at;
 }
 
 void FreshnessTracker::remove_pump(NodeId pump_id) {
   peers_.erase(pump_id);
-  boots_.remove_pump(pump_id);
+  echoes_.remove_pump(pump_id);
 }
 
 std::vector<NodeId> FreshnessTracker::list_pump_ids() const {
@@ -71,119 +71,132 @@ bool FreshnessTracker::has_backlog() const {
   return compute_flood_time(context_.clock.get_time() - timeout) > timeout / kBacklogDivisor;
 }
 
-bool FreshnessTracker::is_roll_call_open() const {
-  return std::max(roll_call_at_, roll_call_extended_at_) >
-         context_.clock.get_time() - get_timeout();
+int FreshnessTracker::count_active_pumps(Instant time) const {
+  return static_cast<int>(std::ranges::count_if(peers_, [time](const auto& entry) {
+    return entry.second.version != 0 && entry.second.received_at > time;
+  }));
+}
+
+EchoRules FreshnessTracker::get_echo_rules() const {
+  const Duration timeout = get_timeout();
+  // A backlog makes the samples late, and a refinement would lengthen it.
+  return {get_time(), timeout, has_backlog() ? Duration::max() : timeout / 2};
+}
+
+bool FreshnessTracker::is_record_due() const {
+  return has_new_challenge_ || echoes_.is_answer_due() ||
+         (echoes_.has_inexact_echo(kMinChallengeTimeout / 2) &&
+          echoes_.has_inexact_echo(get_echo_rules().max_error));
 }
 
 bool FreshnessTracker::is_discovering() const {
+  const Instant now = get_time();
   const int pump_count = get_pump_count();
+  const Duration round_time =
+      pump_count * kLinkSegmentFrameTimes * context_.network.get_frame_time();
   const auto has_summary = [](const auto& entry) { return entry.second.version != 0; };
-  return discovered_at_ > context_.clock.get_time() - pump_count * kDiscoveryTimePerPump &&
-         std::ranges::count_if(peers_, has_summary) + 1 < pump_count;
+  if (discovered_at_ > now - std::max(pump_count * kDiscoveryTimePerPump, round_time / 2) &&
+      std::ranges::count_if(peers_, has_summary) + 1 < pump_count)
+    return true;
+  // The summaries that it has may be from before a power cut.
+  return new_clock_at_ > now - round_time / 2 && echoes_.has_many_new_clocks() &&
+         now < many_clocks_at_ + get_timeout();
 }
 
-void FreshnessTracker::handle_summary(const SignedSummary& summary) {
-  Peer& peer = peers_.at(summary.summary.pump_id);
-  if (peer.version == 0) {
-    discovered_at_ = context_.clock.get_time();
-    if (is_roll_call_open()) roll_call_extended_at_ = discovered_at_;
+std::vector<NodeId> FreshnessTracker::handle_summary(const Summary& summary, std::size_t size) {
+  Peer& peer = peers_.at(summary.pump_id);
+  const bool has_new_clock = peer.version == 0 || peer.clock_id != summary.clock_id;
+  if (summary.version > peer.version) {
+    take_latest_summary(peer, summary, size);
+  } else if (has_new_clock) {
+    return {};
   }
-  if (peer.clock_id != summary.summary.clock_id) {
-    peer.contact.heard_at.reset();
-    peer.bound_error.reset();
-    peer.roll_call_serial = 0;
-    peer.challenge_serial.reset();
+  for (const ClockEcho& echo : summary.echoes) {
+    if (echo.pump_id == context_.identity.get_id() && echo.clock_id == own_clock_id_)
+      apply_echo(peer, echo, summary.version);
+  }
+  if (summary.group_echo) {
+    peer.group_echo = {*summary.group_echo, summary.version};
+    match_group_echo(peer);
+  }
+  apply_bound(peer);
+  std::vector<NodeId> ids{summary.pump_id};
+  // This summary may have the last clock id of another pump's group.
+  for (auto& [id, other] : peers_) {
+    if (has_new_clock && match_group_echo(other)) ids.push_back(id);
+  }
+  return ids;
+}
+
+void FreshnessTracker::take_latest_summary(Peer& peer, const Summary& summary, std::size_t size) {
+  const Instant now = get_time();
+  PumpContact& contact = peer.contact;
+  if (peer.version == 0) discovered_at_ = now;
+  if (peer.clock_id != summary.clock_id) {
+    contact.heard_at.reset();
+    peer.roll_call_version = 0;
     peer.challenge_count = 0;
-    peer.boot_echo.reset();
-    if (peer.version != 0)
-      peer.challenged_at.reset();  // The new boot may have missed the challenge.
+    peer.group_echo.reset();
+    // The new boot echoes this pump's clock without a challenge.
+    peer.challenged_at = now;
+    new_clock_at_ = now;
   }
-  peer.fragment_count = static_cast<int>(SummaryFragment::count_fragments(summary.bytes.size()));
   // The attempts during its absence say nothing about a pump that has returned.
-  if (peer.contact.unreachable_since && !peer.contact.heard_at &&
-      peer.received_at < context_.clock.get_time() - kLinkTimeout)
+  if (contact.unreachable_since && !contact.heard_at && peer.received_at < now - kLinkTimeout)
     peer.challenge_count = std::min(peer.challenge_count, 2U);
-  update_bound(peer, summary.summary);
-  record_challenge(peer, summary);
-  boots_.add_boot(summary.summary.pump_id, peer.clock_id, peer.received_at);
-  if (summary.summary.boot_echo) peer.boot_echo = {*summary.summary.boot_echo, peer.version};
-  apply_bound(peer);
-  // This summary may have completed the set of boots that another pump has echoed.
-  for (auto& [id, other] : peers_) match_boot_echo(other);
+  if (contact.heard_at) {
+    const Duration elapsed = std::chrono::milliseconds(summary.version - peer.version);
+    *contact.heard_at += subtract_clock_drift(elapsed);
+  }
+  peer.received_at = now;
+  peer.clock_id = summary.clock_id;
+  peer.version = summary.version;
+  peer.fragment_count = static_cast<int>(SummaryFragment::count_fragments(size));
+  if (!echoes_.has_many_new_clocks()) many_clocks_at_ = now;
+  echoes_.handle_summary(summary, now);
+  if (summary.challenges.roll_call_version > peer.roll_call_version) {
+    peer.roll_call_version = summary.challenges.roll_call_version;
+    expect_all_pumps();
+  }
 }
 
-void FreshnessTracker::match_boot_echo(Peer& peer) {
-  if (!peer.boot_echo) return;
-  const auto& [echo, version] = *peer.boot_echo;
-  const auto signed_at = boots_.find_signing_bound(echo, context_.identity.get_id());
-  if (!signed_at) return;
-  const Instant heard_at =
-      *signed_at + subtract_clock_drift(std::chrono::milliseconds(peer.version - version));
-  peer.contact.heard_at = std::max(peer.contact.heard_at.value_or(heard_at), heard_at);
-  peer.boot_echo.reset();
+void FreshnessTracker::apply_echo(Peer& peer, const ClockEcho& echo, SummaryVersion version) const {
+  const Duration signed_at = std::chrono::milliseconds(version) + echo.offset - version_origin_;
+  // A summary that has this boot's clock id cannot be older than the boot.
+  const Instant heard_at = Instant{std::max(signed_at, Duration{})} +
+                           subtract_clock_drift(std::chrono::milliseconds(peer.version - version));
+  peer.contact.heard_at = std::max(peer.contact.heard_at, std::optional(heard_at));
+}
+
+bool FreshnessTracker::match_group_echo(Peer& peer) {
+  if (!peer.group_echo || !own_clock_id_) return false;
+  auto& [group, version] = *peer.group_echo;
+  const ClockEcho* own_echo = nullptr;
+  for (ClockEcho& echo : group.members) {
+    if (echo.pump_id == context_.identity.get_id()) {
+      echo.clock_id = *own_clock_id_;
+      own_echo = &echo;
+      continue;
+    }
+    const auto member = peers_.find(echo.pump_id);
+    if (member == peers_.end() || member->second.version == 0) return false;
+    echo.clock_id = member->second.clock_id;
+  }
+  if (own_echo == nullptr || compute_group_hash(context_.crypto, group.members) != group.hash)
+    return false;
+  apply_echo(peer, *own_echo, version);
+  peer.group_echo.reset();
   apply_bound(peer);
+  return true;
 }
 
 void FreshnessTracker::apply_bound(Peer& peer) {
   PumpContact& contact = peer.contact;
-  if (contact.heard_at) {
-    contact.heard_at = std::min(*contact.heard_at, peer.received_at);
-    // A summary that congestion has delayed does not make the bound worse.
-    peer.bound_error =
-        std::min(peer.bound_error.value_or(Duration::max()), peer.received_at - *contact.heard_at);
-  }
+  if (contact.heard_at) contact.heard_at = std::min(*contact.heard_at, peer.received_at);
   if (contact.heard_at >= contact.challenged_at) contact.challenged_at.reset();
   if (peer.expected_since && contact.heard_at >= *peer.expected_since - kRollCallTimeout) {
     peer.expected_since.reset();
     contact.unreachable_since.reset();
-  }
-}
-
-void FreshnessTracker::update_bound(Peer& peer, const Summary& summary) {
-  std::optional<Instant>& heard_at = peer.contact.heard_at;
-  if (heard_at) {
-    const Duration elapsed = std::chrono::milliseconds(summary.version - peer.version);
-    *heard_at += subtract_clock_drift(elapsed);
-    if (peer.bound_error) *peer.bound_error += 2 * (elapsed - subtract_clock_drift(elapsed));
-  }
-  for (const SummaryEcho& echo : summary.echoes) {
-    const auto own =
-        std::ranges::find(own_tokens_, echo.token, &decltype(own_tokens_)::value_type::first);
-    if (own != own_tokens_.end())
-      heard_at =
-          std::max(heard_at, std::optional(own->second + subtract_clock_drift(echo.hold_time)));
-  }
-  peer.received_at = context_.clock.get_time();
-  peer.clock_id = summary.clock_id;
-  peer.version = summary.version;
-}
-
-void FreshnessTracker::record_challenge(Peer& peer, const SignedSummary& signed_summary) {
-  const Summary& summary = signed_summary.summary;
-  const bool is_named = std::ranges::count(summary.challenged_ids, context_.identity.get_id()) != 0;
-  if (summary.roll_call_serial == 0 && !is_named) {
-    peer.echo.reset();
-    return;
-  }
-  const bool is_new_roll_call =
-      summary.roll_call_serial != 0 &&
-      std::exchange(peer.roll_call_serial, summary.roll_call_serial) != summary.roll_call_serial;
-  const bool is_new_challenge =
-      is_named &&
-      std::exchange(peer.challenge_serial, summary.challenge_serial) != summary.challenge_serial;
-  const bool is_new = is_new_roll_call || is_new_challenge;
-  if (is_new) {
-    has_new_echo_ = true;
-    peer.answer_due_at = kNever;
-  }
-  if (is_new_roll_call) {
-    peer.challenge_serial = summary.challenge_serial;
-    expect_all_pumps();
-  }
-  if (is_new || peer.echo) {
-    peer.echo = {signed_summary.get_token(), peer.received_at,
-                 /*is_of_boot=*/summary.roll_call_serial == 1 && !is_named};
   }
 }
 
@@ -195,22 +208,25 @@ void FreshnessTracker::expect_all_pumps() {
   }
 }
 
-void FreshnessTracker::start_challenge(Peer& peer) {
-  const Instant now = context_.clock.get_time();
+void FreshnessTracker::start_challenge(Peer& peer, bool needs_echo) {
+  // A version has whole milliseconds.
+  const Instant now = std::chrono::floor<std::chrono::milliseconds>(get_time());
   peer.asked_at = now;
+  peer.needs_echo = needs_echo;
   // A repetition does not make an overdue pump look newly asked.
   if (!peer.contact.challenged_at) peer.contact.challenged_at = now;
   if (!peer.expected_since) peer.expected_since = now;
   has_new_challenge_ = true;
 }
 
-void FreshnessTracker::challenge_pump(NodeId pump_id, Instant time) {
+void FreshnessTracker::challenge_pump(NodeId pump_id, Instant time, bool needs_echo) {
   Peer& peer = peers_.at(pump_id);
   const PumpContact& contact = peer.contact;
   // A pump that returns shows itself. The answer to an open challenge comes before the next one.
   const bool is_open = contact.challenged_at && std::max(contact.challenged_at, peer.asked_at) >
                                                     context_.clock.get_time() - get_timeout();
-  if (contact.heard_at < time && !is_open && !contact.unreachable_since) start_challenge(peer);
+  if (contact.heard_at < time && !is_open && !contact.unreachable_since)
+    start_challenge(peer, needs_echo || contact.challenged_at);
 }
 
 void FreshnessTracker::start_roll_call() {
@@ -219,85 +235,104 @@ void FreshnessTracker::start_roll_call() {
 }
 
 void FreshnessTracker::run_timers() {
-  const Instant now = context_.clock.get_time();
-  flood_ends_at_ = std::max(flood_ends_at_, now + compute_flood_time(Instant::min()));
+  flood_ends_at_ = std::max(flood_ends_at_, get_time() + compute_flood_time(Instant::min()));
   const Duration timeout = get_timeout();
-  const Duration heartbeat_interval = get_pump_count() * kHeartbeatIntervalPerPump;
   const bool is_busy = has_backlog();
-  for (auto& [id, peer] : peers_) {
-    PumpContact& contact = peer.contact;
-    const bool is_exact = peer.bound_error && *peer.bound_error < timeout;
-    if (is_exact) peer.challenge_count = 0;
-    // After the first attempt, only a new summary shows that another may succeed.
-    const bool may_answer = !contact.challenged_at || peer.received_at > contact.challenged_at ||
-                            peer.challenge_count < 2;
-    const Duration backoff = compute_backoff(timeout, std::max(peer.challenge_count, 1U) - 1, 1h);
-    // The other pumps have probably been discovering too.
-    const Instant asked_at =
-        peer.challenged_at ? *std::max(peer.challenged_at, discovered_at_) : Instant::min();
-    // An answer that is queued gives no exact bound either.
-    const bool is_deferred = is_busy && (contact.heard_at || peer.challenged_at);
-    if (!is_exact && may_answer && !is_deferred && asked_at <= now - backoff) {
-      peer.challenged_at = now;
-      ++peer.challenge_count;
-      start_challenge(peer);
-    }
-    if (!peer.expected_since && now > peer.received_at + 2 * heartbeat_interval + timeout)
-      start_challenge(peer);
-    if (!peer.expected_since || (is_busy && peer.received_at > *peer.expected_since)) continue;
-    if (now > *peer.expected_since + std::max(kRollCallTimeout, 2 * timeout))
-      contact.unreachable_since = peer.expected_since;
-  }
-}
-
-void FreshnessTracker::add_echoes(Summary& summary) {
-  const Instant now = context_.clock.get_time();
-  const auto is_of_boot = [](const auto& entry) {
-    return entry.second.echo && entry.second.echo->is_of_boot;
+  const auto lacks_bound = [](const auto& entry) {
+    return !entry.second.contact.heard_at && entry.second.version != 0;
   };
-  summary.echoes.clear();
-  summary.boot_echo.reset();
-  if (!own_tokens_.empty() && peers_.size() < UINT8_MAX &&
-      std::ranges::count_if(peers_, is_of_boot) >= kMinBootEchoCount)
-    summary.boot_echo = boots_.build_echo(now);
-  for (const auto& entry : peers_) {
-    const std::optional<Echo>& echo = entry.second.echo;
-    if (echo && !(summary.boot_echo && is_of_boot(entry)) && summary.echoes.size() < kMaxPumpCount)
-      summary.echoes.push_back({echo->token, now - echo->received_at});
+  // Many missing echoes are probably queued, and the last few are probably lost.
+  const bool may_repeat =
+      !is_busy || std::ranges::count_if(peers_, lacks_bound) <= kMaxLostEchoCount;
+  for (auto& [id, peer] : peers_) {
+    if (may_repeat && (!is_busy || peer.version != 0)) repeat_challenge(peer, timeout);
+    detect_silence(peer, timeout, is_busy);
   }
 }
 
-void FreshnessTracker::complete_summary(Summary& summary) {
-  const Instant now = context_.clock.get_time();
-  const Duration timeout = get_timeout();
-  summary.challenged_ids.clear();
-  const bool was_roll_call_open = is_roll_call_open();
-  for (auto& [id, peer] : peers_) {
-    if (peer.contact.challenged_at && (!was_roll_call_open || peer.asked_at > roll_call_at_))
-      summary.challenged_ids.push_back(id);
-    peer.answer_due_at = std::min(peer.answer_due_at, now);
-    if (now > peer.answer_due_at + timeout) peer.echo.reset();
+void FreshnessTracker::repeat_challenge(Peer& peer, Duration timeout) {
+  const Instant now = get_time();
+  const PumpContact& contact = peer.contact;
+  if (contact.heard_at) peer.challenge_count = 0;
+  // After the first attempt, only a new summary shows that another may succeed.
+  const bool may_answer = !contact.challenged_at || peer.received_at > contact.challenged_at ||
+                          peer.challenge_count < 2;
+  const Duration backoff = compute_backoff(timeout, std::max(peer.challenge_count, 1U) - 1, 1h);
+  // The other pumps have probably been discovering too.
+  const Instant asked_at = std::max(peer.challenged_at, discovered_at_.value_or(Instant{}));
+  if (!contact.heard_at && may_answer && asked_at <= now - backoff) {
+    peer.challenged_at = now;
+    ++peer.challenge_count;
+    start_challenge(peer, /*needs_echo=*/true);
   }
-  add_echoes(summary);
-  if (std::exchange(has_new_challenge_, false)) {
-    ++challenge_serial_;
-    if (std::exchange(is_roll_call_due_, false) ||
-        summary.challenged_ids.size() > kMaxChallengedIdCount) {
-      roll_call_at_ = now;
-      roll_call_serial_ = roll_call_serial_ % UINT8_MAX + 1;
-      summary.challenged_ids.clear();
+}
+
+void FreshnessTracker::detect_silence(Peer& peer, Duration timeout, bool is_busy) {
+  const Instant now = get_time();
+  PumpContact& contact = peer.contact;
+  const Duration heartbeat_interval = get_pump_count() * kHeartbeatIntervalPerPump;
+  if (!peer.expected_since && now > peer.received_at + 2 * heartbeat_interval + timeout)
+    start_challenge(peer, /*needs_echo=*/true);
+  if (!peer.expected_since || (is_busy && peer.received_at > *peer.expected_since)) return;
+  const Duration wait_time = std::max(kRollCallTimeout, 2 * timeout);
+  // It may have answered another pump's roll call, and only this pump's bound is too early.
+  if (!contact.challenged_at && peer.received_at > *peer.expected_since - kRollCallTimeout &&
+      contact.heard_at && now > *peer.expected_since + wait_time / 2)
+    start_challenge(peer, /*needs_echo=*/true);
+  if (now > *peer.expected_since + wait_time) contact.unreachable_since = peer.expected_since;
+}
+
+void FreshnessTracker::start_roll_call(SummaryVersion version) {
+  challenges_.roll_call_version = version;
+  roll_call_at_ = Instant{std::chrono::milliseconds(version) - version_origin_};
+  roll_call_until_ = get_time() + get_timeout();
+}
+
+void FreshnessTracker::complete_summary(Summary& summary, RecordKind kind) {
+  const Instant now = get_time();
+  const auto list_challenged_ids = [this] {
+    std::vector<NodeId> ids;
+    for (const auto& [id, peer] : peers_) {
+      if (peer.contact.challenged_at && (!is_roll_call_open() || peer.asked_at > roll_call_at_))
+        ids.push_back(id);
+    }
+    return ids;
+  };
+  if (!is_roll_call_open()) challenges_.roll_call_version = 0;
+  version_origin_ = std::chrono::milliseconds(summary.version) -
+                    std::chrono::floor<std::chrono::milliseconds>(now.time_since_epoch());
+  if (std::exchange(own_clock_id_, summary.clock_id) != summary.clock_id) {
+    challenges_ = {};
+    start_roll_call(summary.version);
+    for (auto& [id, peer] : peers_) {
+      if (!peer.contact.heard_at && !peer.contact.challenged_at)
+        peer.contact.challenged_at = roll_call_at_;
     }
   }
-  if (summary.challenged_ids.size() > kMaxChallengedIdCount) summary.challenged_ids.clear();
-  summary.roll_call_serial = is_roll_call_open() ? roll_call_serial_ : 0;
-  summary.challenge_serial = challenge_serial_;
-  has_new_echo_ = false;
-}
-
-void FreshnessTracker::record_own_summary(const SignedSummary& summary) {
-  boots_.add_boot(summary.summary.pump_id, summary.summary.clock_id, context_.clock.get_time());
-  own_tokens_.emplace_front(summary.get_token(), context_.clock.get_time());
-  if (own_tokens_.size() > kMaxOwnTokenCount) own_tokens_.pop_back();
+  if (std::exchange(is_roll_call_due_, false)) {
+    const SummaryVersion slack = std::min<SummaryVersion>(kRollCallSlack.count(), summary.version);
+    start_roll_call(std::min(std::max(summary.version - slack, challenges_.roll_call_version + 1),
+                             summary.version));
+  }
+  challenges_.ids = list_challenged_ids();
+  if (std::exchange(has_new_challenge_, false)) {
+    challenges_.version = summary.version;
+    challenges_.requires_echoes = false;
+    for (auto& [id, peer] : peers_) {
+      challenges_.requires_echoes |=
+          std::exchange(peer.needs_echo, false) && std::ranges::binary_search(challenges_.ids, id);
+    }
+    if (challenges_.ids.size() > kMaxChallengedIdCount) start_roll_call(summary.version);
+  }
+  if (challenges_.ids.size() > kMaxChallengedIdCount) challenges_.ids.clear();
+  summary.challenges = challenges_;
+  if (challenges_.ids.empty() && challenges_.version != challenges_.roll_call_version)
+    summary.challenges = {challenges_.roll_call_version};
+  EchoRules rules = get_echo_rules();
+  // A question accepts a result only if its bound is within a timeout.
+  if (summary.is_complete && kind == RecordKind::kStatement)
+    rules.max_error = std::min(rules.max_error, get_timeout() * 2 / 3);
+  echoes_.add_echoes(summary, kind, rules);
 }
 
 }  // namespace fieldmesh

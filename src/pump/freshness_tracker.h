@@ -1,14 +1,13 @@
 // Bounds the age of each pump's latest summary, without trusting a relay or a wall clock.
 //
-// A summary that echoes one of this pump's was signed after it. The versions of later summaries
-// count time on their pump's clock, so they inherit that bound, and need no round trip.
+// A summary that echoes this pump's clock was signed after that time. The versions of later
+// summaries count time on their pump's clock, so they inherit that bound, and need no round trip.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "core/transport/transport_context.h"
-#include "pump/boot_set.h"
+#include "pump/echo_scheduler.h"
 
 namespace fieldmesh {
 
@@ -44,30 +43,34 @@ class FreshnessTracker {
   /// probably queued, and a repair would delay it further. A stolen pump counts only once.
   bool has_backlog() const;
 
-  void handle_summary(const SignedSummary& summary);
+  /// Returns the number of pumps whose latest summary has arrived after `time`.
+  int count_active_pumps(Instant time) const;
+  /// The time that one link takes for the latest summaries that have arrived after that instant.
+  Duration compute_flood_time(Instant received_after) const;
+
+  /// Takes a summary of `size` bytes. Of one that a later one has overtaken, only the echoes count.
+  /// Returns the pumps whose bounds it has improved.
+  std::vector<NodeId> handle_summary(const Summary& summary, std::size_t size);
   /// Asks the pump for a new summary, if it was last heard before `time` and no challenge is open.
-  void challenge_pump(NodeId pump_id, Instant time);
-  /// Asks every pump for a new summary, which shows all others who is missing.
+  /// With `needs_echo`, the answer has an exact bound.
+  void challenge_pump(NodeId pump_id, Instant time, bool needs_echo = false);
+  /// Asks every pump for a recent summary, which shows all others who is missing.
   void start_roll_call();
-  /// Repeats the challenge of inexact bounds, and detects unreachable pumps.
+  /// Challenges the pumps without a bound, and detects unreachable pumps.
   void run_timers();
 
   /// True while the first summaries of the other pumps are arriving. After a start of the whole
   /// farm each has a roll call, and one summary can answer them all.
   bool is_discovering() const;
-  /// True if a challenge or an echo waits for a summary.
-  bool is_summary_due() const { return has_new_challenge_ || has_new_echo_; }
-  /// Sets the challenge and the echoes of this pump's next summary.
-  void complete_summary(Summary& summary);
-  void record_own_summary(const SignedSummary& summary);
+  /// True if a challenge or an answer waits for a record.
+  bool is_record_due() const;
+  /// True if that must be a summary, and not a statement.
+  bool needs_summary() const { return echoes_.needs_group(get_echo_rules()); }
+  /// Sets the challenges and the echoes of this pump's next record, which has its clock id and its
+  /// version.
+  void complete_summary(Summary& summary, RecordKind kind);
 
  private:
-  struct Echo {
-    SummaryToken token{};
-    Instant received_at{};
-    /// A BootEcho can stand for it.
-    bool is_of_boot = false;
-  };
   struct Peer {
     PumpContact contact;
     /// Of its latest summary.
@@ -75,58 +78,59 @@ class FreshnessTracker {
     SummaryVersion version = 0;
     int fragment_count = 0;
     Instant received_at{};
-    /// An upper bound of the time by which `contact.heard_at` is early.
-    std::optional<Duration> bound_error;
-    /// The last ones that this pump has taken.
-    std::uint8_t roll_call_serial = 0;
-    std::optional<std::uint8_t> challenge_serial;
+    SummaryVersion roll_call_version = 0;
     /// When this pump last challenged it, including by a repetition.
     std::optional<Instant> asked_at;
-    std::optional<Echo> echo;
-    /// Its latest one with that summary's version, until this pump has the same set of boots.
-    std::optional<std::pair<BootEcho, SummaryVersion>> boot_echo;
-    /// When its challenge arrived. The echo is repeated for a timeout from then.
-    Instant answer_due_at{};
+    /// That challenge cannot rely on an earlier echo.
+    bool needs_echo = false;
+    /// Its latest one with that summary's version, until this pump has the same clock ids.
+    std::optional<std::pair<GroupEcho, SummaryVersion>> group_echo;
     /// The first roll call that it has not answered.
     std::optional<Instant> expected_since;
-    /// When the last attempt to get an exact bound began.
-    std::optional<Instant> challenged_at;
+    /// When the last attempt to get a bound began.
+    Instant challenged_at{};
     unsigned challenge_count = 0;
   };
 
+  Instant get_time() const { return context_.clock.get_time(); }
   /// A later summary replaces an earlier one at the relays, so each repeats a roll call for a
   /// while.
-  bool is_roll_call_open() const;
-  /// The time that one link takes for the latest summaries that have arrived after that instant.
-  Duration compute_flood_time(Instant received_after) const;
-  void start_challenge(Peer& peer);
+  bool is_roll_call_open() const { return get_time() < roll_call_until_; }
+  EchoRules get_echo_rules() const;
+  void start_challenge(Peer& peer, bool needs_echo);
   void expect_all_pumps();
-  void update_bound(Peer& peer, const Summary& summary);
-  void match_boot_echo(Peer& peer);
+  void take_latest_summary(Peer& peer, const Summary& summary, std::size_t size);
+  /// `version` is that of the summary with `echo`.
+  void apply_echo(Peer& peer, const ClockEcho& echo, SummaryVersion version) const;
+  /// Returns true if the peer's group echo has given a bound.
+  bool match_group_echo(Peer& peer);
   /// Ends the challenges that the peer's bound answers.
   static void apply_bound(Peer& peer);
-  void add_echoes(Summary& summary);
-  void record_challenge(Peer& peer, const SignedSummary& summary);
+  /// Does nothing if the peer has a bound.
+  void repeat_challenge(Peer& peer, Duration timeout);
+  void detect_silence(Peer& peer, Duration timeout, bool is_busy);
+  void start_roll_call(SummaryVersion version);
 
   const TransportContext& context_;
   std::map<NodeId, Peer> peers_;
-  BootSet boots_{context_.crypto};
-  /// The tokens of this boot's latest summaries, with the times of their signatures.
-  std::deque<std::pair<SummaryToken, Instant>> own_tokens_;
-  std::uint8_t roll_call_serial_ = 0;
-  std::uint8_t challenge_serial_ = 0;
+  EchoScheduler echoes_{context_.crypto, context_.identity.get_id()};
+  /// Of this pump's last record. The origin is its version at Instant{}.
+  std::optional<std::uint32_t> own_clock_id_;
+  std::chrono::milliseconds version_origin_{};
+  Challenges challenges_;
+  /// The time of `challenges_.roll_call_version`.
   std::optional<Instant> roll_call_at_;
-  /// When a discovery last extended the roll call.
-  std::optional<Instant> roll_call_extended_at_;
+  Instant roll_call_until_{};
   /// When the first summary of a pump last arrived.
   std::optional<Instant> discovered_at_;
+  /// When a new clock id last arrived, and when those without an echo became many.
+  Instant new_clock_at_{};
+  Instant many_clocks_at_{};
   /// Short summaries that replace long ones still wait behind those, so this never falls.
   Instant flood_ends_at_{};
   int listed_pump_count_ = 0;
-  /// A new boot needs an echo from every pump.
-  bool is_roll_call_due_ = true;
+  bool is_roll_call_due_ = false;
   bool has_new_challenge_ = true;
-  bool has_new_echo_ = false;
 };
 
 }  // namespace fieldmesh

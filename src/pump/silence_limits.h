@@ -18,8 +18,10 @@ inline constexpr Duration kMinPumpSilenceTime = kRollCallTimeout - 10s;
 inline constexpr Duration kMaxPumpSilenceTime = 20 * 24h;
 /// Applies instead of kControllerSilenceTime if the contacts of a pump are unknown. By then a
 /// failover to that pump would be in its last table: it takes up to 95 s and is published within
-/// 31 s, and a pump that is cut off is silent after 125 s.
-inline constexpr Duration kUnobservedSilenceTime = 5min;
+/// 31 s on a small farm, and a pump that is cut off is silent after 125 s.
+constexpr Duration compute_unobserved_silence_time(int pump_count) {
+  return 5min + compute_max_table_delay(pump_count) - kMaxSummaryDelay;
+}
 /// Leaves room below the clock of a snapshot for every contact, even if the wall clock says 1970.
 inline constexpr WallTime kEarliestSnapshotTime{3650 * 24h};
 

@@ -99,7 +99,10 @@ SilenceProof prove_silence(const ContactSnapshot& snapshot,
       add_absent_pump(id, pump.was_silent);
   }
 
-  const Duration silence_time = proof.is_complete ? kControllerSilenceTime : kUnobservedSilenceTime;
+  const Duration silence_time =
+      proof.is_complete ? kControllerSilenceTime
+                        : compute_unobserved_silence_time(
+                              static_cast<int>(reports.size() + snapshot.revoked_pumps.size()));
   if (has_outdated_table || !has_listened(silence_time)) return proof;
   for (const Listener& listener : listeners) {
     const Duration age = silence_time + listener.lag;

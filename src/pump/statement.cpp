@@ -1,5 +1,7 @@
 #include "pump/statement.h"
 
+#include "pump/summary_fields.h"
+
 namespace fieldmesh {
 namespace {
 
@@ -31,6 +33,20 @@ bool verify_statement(Crypto& crypto, const VerificationKey& key,
   const ByteView content = bytes.first(bytes.size() - sizeof(Signature));
   return crypto.verify_signature(key, build_statement_message(statement, content),
                                  Reader(bytes.last(sizeof(Signature))).read_array<Signature>());
+}
+
+SignedStatement sign_statement(const DeviceSigner& signer, const Summary& summary,
+                               const SignedSummary* base) {
+  return sign_statement(signer, summary.pump_id, summary.version, summary.digest,
+                        encode_summary_fields(summary, base));
+}
+
+std::optional<Summary> parse_statement(const SignedStatement& statement,
+                                       const SignedSummary* base) {
+  const ByteView bytes = statement.bytes;
+  if (bytes.size() < sizeof(Signature)) return std::nullopt;
+  return parse_summary_fields(statement.pump_id, statement.version, statement.digest,
+                              bytes.first(bytes.size() - sizeof(Signature)), base);
 }
 
 }  // namespace fieldmesh

@@ -21,4 +21,12 @@ SignedStatement sign_statement(const DeviceSigner& signer, NodeId pump_id, Summa
 [[nodiscard]] bool verify_statement(Crypto& crypto, const VerificationKey& key,
                                     const SignedStatement& statement);
 
+/// `base` is null, or the latest summary that the pump has published.
+SignedStatement sign_statement(const DeviceSigner& signer, const Summary& summary,
+                               const SignedSummary* base);
+/// Returns nullopt if the statement is malformed, or needs another base. Does not check the
+/// signature.
+[[nodiscard]] std::optional<Summary> parse_statement(const SignedStatement& statement,
+                                                     const SignedSummary* base);
+
 }  // namespace fieldmesh

@@ -1,4 +1,4 @@
-// The signed statement that each pump floods to all others. docs/summaries.md has the bytes.
+// The signed record that each pump floods to all others. docs/summaries.md has the bytes.
 #pragma once
 
 #include "crypto/device_signature.h"
@@ -12,12 +12,17 @@ inline constexpr std::size_t kMaxMissingIdCount = 16;
 inline constexpr std::size_t kMaxSilentPumpCount = 32;
 /// A challenge of more pumps is a roll call.
 inline constexpr std::size_t kMaxChallengedIdCount = 16;
-inline constexpr std::size_t kMaxSummaryBytes = 2048;
+/// Further echoes of a summary form a GroupEcho, and those beyond that wait for the next summary.
+inline constexpr std::size_t kMaxSingleEchoCount = 12;
+inline constexpr std::size_t kMaxEchoCount = 128;
+inline constexpr std::size_t kMaxSummaryBytes = 2400;
 
 /// Milliseconds on the monotonic clock of a summary's pump, from an origin above its earlier boots.
 /// 48 bits. Zero means that there is no summary.
 using SummaryVersion = std::uint64_t;
 inline constexpr SummaryVersion kMaxSummaryVersion = (1ULL << 48U) - 1;
+/// The most by which rounding makes two pumps infer different bounds from two versions.
+inline constexpr std::chrono::milliseconds kVersionError = 2ms;
 
 /// Names content that is too large for a summary, and that changes less often.
 struct AttachmentId {
@@ -27,26 +32,46 @@ struct AttachmentId {
   auto operator<=>(const AttachmentId&) const = default;
 };
 
-/// The first bytes of a summary's signature, which only its pump can predict.
-using SummaryToken = Bytes<6>;
+/// States that another pump's clock was at least `offset` ahead of the summary's version.
+struct ClockEcho {
+  NodeId pump_id{};
+  std::uint32_t clock_id = 0;
+  std::chrono::milliseconds offset{};
 
-/// Proves that a summary was signed at least `hold_time` after the one with `token`.
-struct SummaryEcho {
-  SummaryToken token{};
-  Duration hold_time{};
-
-  bool operator==(const SummaryEcho&) const = default;
+  bool operator==(const ClockEcho&) const = default;
 };
 
-/// Answers the first roll call of every pump at once. See BootSet.
-struct BootEcho {
+/// Many echoes, with one hash instead of their clock ids.
+struct GroupEcho {
   using Hash = Bytes<16>;
 
   Hash hash{};
-  /// In the order of the pump ids: the time since the first summary of that boot arrived.
-  ByteVector hold_seconds;
+  /// By ascending id. Each `clock_id` is 0, and each `offset` a multiple of get_offset_unit().
+  std::vector<ClockEcho> members;
 
-  bool operator==(const BootEcho&) const = default;
+  std::chrono::milliseconds get_offset_unit() const { return members.size() <= 32 ? 100ms : 1s; }
+  bool operator==(const GroupEcho&) const = default;
+};
+
+/// Asks other pumps for a summary that is provably later than a version of this pump.
+struct Challenges {
+  /// For every pump, or 0.
+  SummaryVersion roll_call_version = 0;
+  /// For `ids`, or for every pump if it equals `roll_call_version`.
+  SummaryVersion version = 0;
+  std::vector<NodeId> ids;
+  /// The answers to `version` cannot rely on an earlier echo, which may have been lost.
+  bool requires_echoes = false;
+
+  bool operator==(const Challenges&) const = default;
+};
+
+/// Some of the confirmed entries of a table, as changes to an attachment that is not new.
+struct ConfirmedSubset {
+  AttachmentId base;
+  ByteVector changes;
+
+  bool operator==(const ConfirmedSubset&) const = default;
 };
 
 /// The first bytes of a StateDigest.
@@ -74,15 +99,17 @@ struct Summary {
   /// Random. Versions with equal values are on one clock.
   std::uint32_t clock_id = 0;
   StateDigest digest{};
-  /// The pump's wall clock, to a second.
-  WallTime signed_at{};
+  /// The pump's wall clock minus `version`, which is 0 unless that clock has stepped.
+  std::chrono::seconds wall_offset{};
   std::optional<OrderEvidence> evidence;
   /// DeviceCensus::get_hash().
   std::uint32_t device_hash = 0;
+  /// DeviceCensus::compute_unheard_hash().
+  std::uint32_t unheard_hash = 0;
   /// Network::is_state_unconfirmed().
   bool is_unconfirmed = false;
-  /// An operator waits for it, so it takes every link at once.
-  bool is_urgent = false;
+  /// The pump has stored `digest` during this boot, and awaits no further confirmation.
+  bool is_complete = false;
 
   /// `table_patch` and then `table_changes` apply to `table`, and the result is for `digest`.
   /// Otherwise all three are outdated.
@@ -90,6 +117,8 @@ struct Summary {
   AttachmentId table;
   AttachmentId table_patch;
   ByteVector table_changes;
+  /// For `digest`. It serves the pumps that do not have those attachments yet.
+  std::optional<ConfirmedSubset> confirmed_subset;
   /// A PumpStatus.
   AttachmentId status;
   /// That status has changed, and waits for its next interval.
@@ -98,16 +127,17 @@ struct Summary {
   /// device's reporter if that is revoked, and otherwise 0.
   ConfirmationTable missing_devices;
 
-  /// Unless it is zero, it challenges every pump. Each answers each serial once, with an echo.
-  std::uint8_t roll_call_serial = 0;
-  /// The same for `challenged_ids`.
-  std::uint8_t challenge_serial = 0;
-  std::vector<NodeId> challenged_ids;
-  std::vector<SummaryEcho> echoes;
-  std::optional<BootEcho> boot_echo;
+  Challenges challenges;
+  std::vector<ClockEcho> echoes;
+  std::optional<GroupEcho> group_echo;
 
-  bool has_echo() const { return !echoes.empty() || boot_echo; }
-  std::array<AttachmentId, 3> list_attachments() const { return {table, table_patch, status}; }
+  bool has_echo() const { return !echoes.empty() || group_echo; }
+  WallTime get_wall_time() const {
+    return WallTime{std::chrono::milliseconds(version) + wall_offset};
+  }
+  std::array<AttachmentId, 4> list_attachments() const {
+    return {table, table_patch, status, confirmed_subset ? confirmed_subset->base : AttachmentId{}};
+  }
   bool operator==(const Summary&) const = default;
 };
 
@@ -116,8 +146,6 @@ struct SignedSummary {
   Summary summary;
   /// The fields after `pump_id` and `version`, and the signature.
   ByteVector bytes;
-
-  SummaryToken get_token() const;
 };
 
 AttachmentId compute_attachment_id(Crypto& crypto, ByteView content);

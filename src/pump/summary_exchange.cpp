@@ -17,6 +17,15 @@ WallTime::duration compute_table_offset(const std::optional<OrderEvidence>& evid
   return std::chrono::abs(offset - clock_offset) < 2s ? clock_offset : offset;
 }
 
+/// Applies each list of changes in turn to the empty table.
+std::optional<ConfirmationTable> decode_table(std::initializer_list<const ByteVector*> changes) {
+  std::optional<ConfirmationTable> table{std::in_place};
+  for (const ByteVector* bytes : changes) {
+    if (table) table = apply_table_changes(*table, *bytes);
+  }
+  return table;
+}
+
 }  // namespace
 
 SummaryExchange::SummaryExchange(const PumpContext& context, SummarySource source,
@@ -30,7 +39,8 @@ SummaryExchange::SummaryExchange(const PumpContext& context, SummarySource sourc
       freshness_(context),
       contacts_(context, source_, freshness_),
       publisher_(context, source_, signer_, overlay_, freshness_, contacts_,
-                 std::bind_front(&SummaryExchange::complete_census, this)) {
+                 {std::bind_front(&SummaryExchange::complete_census, this),
+                  std::bind_front(&SummaryExchange::is_confirmed_elsewhere, this)}) {
   own_report_.pump_id = context.identity.get_id();
   own_report_.has_checked_table = own_report_.has_same_devices = true;
   own_report_.clock_offset = WallTime::duration{};
@@ -42,9 +52,13 @@ SummaryExchange::SummaryExchange(const PumpContext& context, SummarySource sourc
 
 void SummaryExchange::set_listed_pumps(const std::map<NodeId, NodeId>& pump_ids) {
   std::map<NodeId, ConfirmationTable> tables;
+  std::vector<NodeId> ids;
   for (const auto& [id, pump_id] : pump_ids) {
-    if (pump_id != kNoNode) tables[pump_id].push_back({id});
+    if (pump_id == kNoNode) continue;
+    tables[pump_id].push_back({id});
+    ids.push_back(id);
   }
+  census_.set_expected_ids(std::move(ids));
   std::vector<ByteVector> contents;
   contents.reserve(tables.size());
   for (const auto& [pump_id, table] : tables) contents.push_back(encode_table_changes({}, table));
@@ -77,10 +91,9 @@ void SummaryExchange::handle_state_change() {
     snapshot_at_ = get_time();
     wake_at_ = get_time() + kPathWakeInterval;
     for (const auto& [id, peer] : peers_) {
-      const SignedSummary* latest = overlay_.find_summary(id);
       // It has overtaken the order, so its time of arrival is the present one at the latest.
-      if (latest != nullptr && peer.report.digest == context_.revocations.get_state().digest)
-        contacts_.handle_summary(latest->summary);
+      if (peer.latest && peer.report.digest == context_.revocations.get_state().digest)
+        contacts_.handle_summary(*peer.latest);
     }
   }
   state_changed_at_ = get_time();
@@ -107,16 +120,15 @@ void SummaryExchange::update_reporters(const StateDigest& previous_digest) {
         take_over_controllers(id, peer.report.controllers);
     }
   }
+  const Duration silence_time = compute_unobserved_silence_time(freshness_.get_pump_count());
   for (auto& [id, peer] : peers_) {
     if (!revocations.is_revoked(id)) continue;
     heard_devices_.attribute_missing_devices(id);
-    if (const SignedSummary* latest = overlay_.find_summary(id))
-      read_latest_summary(peer, latest->summary);
+    read_latest_summary(peer);
     const std::optional<WallTime::duration>& offset = peer.report.table_clock_offset;
     for (const TableEntry& entry : peer.report.controllers) {
-      const bool is_recent =
-          entry.is_confirmed() || !offset ||
-          entry.get_last_seen_time() + *offset + kUnobservedSilenceTime >= get_wall_time();
+      const bool is_recent = entry.is_confirmed() || !offset ||
+                             entry.get_last_seen_time() + *offset + silence_time >= get_wall_time();
       if (is_recent && entry.id != own_report_.pump_id)
         heard_devices_.add_controller(entry.id, id, /*is_confirmed=*/true);
     }
@@ -133,21 +145,51 @@ void SummaryExchange::handle_pump(NodeId pump_id) {
 void SummaryExchange::handle_summary(const SignedSummary& signed_summary) {
   const Summary& summary = signed_summary.summary;
   if (summary.pump_id == own_report_.pump_id) return publisher_.skip_version(summary.version);
-  freshness_.handle_summary(signed_summary);
-  Peer& peer = peers_.at(summary.pump_id);
-  PumpReport& report = peer.report;
-  copy_contact(report);
-  if (std::exchange(peer.clock_id, summary.clock_id) != summary.clock_id || !report.digest) {
+  // An overtaking statement goes first, so that the summary's older fields are never applied.
+  take_statement(peers_.at(summary.pump_id));
+  handle_record(summary, signed_summary.bytes.size());
+}
+
+void SummaryExchange::handle_statement(const SignedStatement& statement) {
+  if (statement.pump_id == own_report_.pump_id) return publisher_.skip_version(statement.version);
+  Peer& peer = peers_.at(statement.pump_id);
+  peer.waiting_statement = statement;
+  take_statement(peer);
+}
+
+void SummaryExchange::take_statement(Peer& peer) {
+  if (!peer.waiting_statement) return;
+  const auto summary =
+      parse_statement(*peer.waiting_statement, overlay_.find_summary(peer.report.pump_id));
+  if (!summary) return;
+  handle_record(*summary, std::exchange(peer.waiting_statement, std::nullopt)->bytes.size());
+}
+
+void SummaryExchange::handle_record(const Summary& summary, std::size_t size) {
+  const std::vector<NodeId> bounded_ids = freshness_.handle_summary(summary, size);
+  if (Peer& peer = peers_.at(summary.pump_id);
+      !peer.latest || summary.version > peer.latest->version)
+    take_latest_record(peer, summary);
+  for (const NodeId id : bounded_ids) {
+    Peer& peer = peers_.at(id);
+    copy_contact(peer.report);
+    contacts_.handle_summary(peer.latest.value());
+    apply_status(peer, peer.latest.value());
+  }
+  ++revision_;
+}
+
+void SummaryExchange::take_latest_record(Peer& peer, const Summary& summary) {
+  if (!peer.latest || peer.latest->clock_id != summary.clock_id) {
     peer.has_table_of_boot = false;
     has_new_ids_ = true;
   }
-  report.digest = summary.digest;
-  if (summary.is_urgent) {
-    peer.completed_digest = summary.digest;
+  peer.latest = summary;
+  overlay_.require_attachments(summary.pump_id, summary.list_attachments());
+  peer.report.digest = summary.digest;
+  peer.report.is_unconfirmed = summary.is_unconfirmed;
+  if (summary.is_complete && std::exchange(peer.completed_digest, summary.digest) != summary.digest)
     context_.observer.on_rotation_completed(summary.pump_id);
-  }
-  report.is_unconfirmed = summary.is_unconfirmed;
-  contacts_.handle_summary(summary);
   // A summary of another state cannot name every revoked reporter.
   if (summary.digest == context_.revocations.get_state().digest) {
     for (const auto& [id, value] : summary.missing_devices) {
@@ -158,16 +200,13 @@ void SummaryExchange::handle_summary(const SignedSummary& signed_summary) {
     }
   }
   apply_table(peer, summary);
-  apply_status(peer, summary);
-  ++revision_;
 }
 
 void SummaryExchange::handle_attachment() {
   for (auto& [id, peer] : peers_) {
-    const SignedSummary* latest = overlay_.find_summary(id);
-    if (latest == nullptr) continue;
-    apply_table(peer, latest->summary);
-    apply_status(peer, latest->summary);
+    if (!peer.latest) continue;
+    apply_table(peer, *peer.latest);
+    apply_status(peer, *peer.latest);
   }
   ++revision_;
 }
@@ -177,25 +216,14 @@ void SummaryExchange::handle_link_loss(NodeId /*pump_id*/) { freshness_.start_ro
 void SummaryExchange::apply_table(Peer& peer, const Summary& summary) {
   const ByteVector* content = overlay_.get_attachments().find_content(summary.table);
   const ByteVector* patch = overlay_.get_attachments().find_content(summary.table_patch);
-  if (!summary.has_table || content == nullptr || patch == nullptr ||
-      std::exchange(peer.table_version, summary.version) == summary.version)
-    return;
-  PumpReport& report = peer.report;
+  if (!summary.has_table || peer.table_version == summary.version) return;
+  if (content == nullptr || patch == nullptr) return apply_subset(peer, summary);
+  peer.table_version = summary.version;
   if (peer.table != summary.table || peer.table_patch != summary.table_patch ||
       peer.table_changes != summary.table_changes) {
-    std::optional<ConfirmationTable> table{std::in_place};
-    for (const ByteVector* changes : {content, patch, &summary.table_changes}) {
-      if (table) table = apply_table_changes(*table, *changes);
-    }
+    auto table = decode_table({content, patch, &summary.table_changes});
     if (!table) return;
-    has_new_ids_ |=
-        !std::ranges::equal(*table, report.controllers, {}, &TableEntry::id, &TableEntry::id);
-    for (const TableEntry& entry : *table) {
-      if (entry.id != report.pump_id && entry.id != own_report_.pump_id)
-        heard_devices_.add_controller(entry.id, report.pump_id,
-                                      entry.value == TableEntry::kConfirmed);
-    }
-    report.controllers = *std::move(table);
+    store_table(peer, *std::move(table));
     peer.table = summary.table;
     peer.table_patch = summary.table_patch;
     peer.table_changes = summary.table_changes;
@@ -203,8 +231,46 @@ void SummaryExchange::apply_table(Peer& peer, const Summary& summary) {
   has_new_ids_ |= !std::exchange(peer.has_table_of_boot, true);
   peer.table_snapshot_id.reset();
   if (summary.evidence) peer.table_snapshot_id = summary.evidence->ordered_at;
-  if (std::exchange(report.table_digest, summary.digest) != summary.digest || summary.is_urgent)
-    report.table_received_at = get_time();
+  record_table_arrival(peer, summary);
+}
+
+void SummaryExchange::apply_subset(Peer& peer, const Summary& summary) {
+  const std::optional<ConfirmedSubset>& subset = summary.confirmed_subset;
+  const ByteVector* base = subset ? overlay_.get_attachments().find_content(subset->base) : nullptr;
+  if (base == nullptr || std::exchange(peer.subset_version, summary.version) == summary.version)
+    return;
+  const auto confirmed = decode_table({base, &subset->changes});
+  if (!confirmed) return;
+  const PumpReport& report = peer.report;
+  ConfirmationTable table =
+      merge_confirmed_subset(*confirmed, report.controllers, report.table_digest == summary.digest,
+                             summary.get_wall_time());
+  if (table.size() > kMaxSummaryEntryCount) return;
+  store_table(peer, std::move(table));
+  peer.table_changes.reset();
+  // The table may lack contacts, so it proves no silence.
+  peer.table_snapshot_id.reset();
+  record_table_arrival(peer, summary);
+}
+
+void SummaryExchange::store_table(Peer& peer, ConfirmationTable table) {
+  PumpReport& report = peer.report;
+  has_new_ids_ |=
+      !std::ranges::equal(table, report.controllers, {}, &TableEntry::id, &TableEntry::id);
+  for (const TableEntry& entry : table) {
+    if (entry.id != report.pump_id && entry.id != own_report_.pump_id)
+      heard_devices_.add_controller(entry.id, report.pump_id,
+                                    entry.value == TableEntry::kConfirmed);
+  }
+  report.controllers = std::move(table);
+}
+
+void SummaryExchange::record_table_arrival(Peer& peer, const Summary& summary) {
+  const bool has_new_state =
+      std::exchange(peer.report.table_digest, summary.digest) != summary.digest;
+  const bool was_complete = std::exchange(peer.is_table_complete, summary.is_complete);
+  if (has_new_state || (summary.is_complete && !was_complete))
+    peer.report.table_received_at = get_time();
 }
 
 void SummaryExchange::apply_status(Peer& peer, const Summary& summary) {
@@ -214,6 +280,15 @@ void SummaryExchange::apply_status(Peer& peer, const Summary& summary) {
     peer.report.status = parse_pump_status(*content);
   if (peer.report.heard_at && !summary.is_status_outdated)
     peer.report.status_at = peer.report.heard_at;
+}
+
+bool SummaryExchange::is_confirmed_elsewhere(NodeId id) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const PumpReport& report = entry.second.report;
+    const TableEntry* controller = find_table_entry(report.controllers, id);
+    return controller != nullptr && controller->is_confirmed() && !report.unreachable_since &&
+           report.table_digest == context_.revocations.get_state().digest;
+  });
 }
 
 bool SummaryExchange::is_listed(NodeId id, bool includes_unreachable) const {
@@ -241,17 +316,19 @@ ConfirmationTable SummaryExchange::select_missing_devices(bool includes_unreacha
       [&](NodeId id, NodeId reporter) { return is_missing(id, reporter, includes_unreachable); });
 }
 
-bool SummaryExchange::has_other_devices(NodeId pump_id) {
-  const SignedSummary* latest = overlay_.find_summary(pump_id);
-  return latest != nullptr && latest->summary.digest == context_.revocations.get_state().digest &&
-         latest->summary.device_hash != census_.get_hash(publisher_.get_table());
+bool SummaryExchange::has_other_devices(const Peer& peer) {
+  const std::optional<Summary>& latest = peer.latest;
+  if (!latest || latest->digest != context_.revocations.get_state().digest) return false;
+  const std::uint32_t hash = census_.get_hash(publisher_.get_table());
+  return hash != latest->device_hash && hash != latest->device_hash + latest->unheard_hash;
 }
 
 void SummaryExchange::complete_census(Summary& summary) {
   summary.device_hash = census_.get_hash(publisher_.get_table());
+  summary.unheard_hash = census_.compute_unheard_hash(publisher_.get_table());
   const bool is_disputed =
       summary.has_echo() && std::ranges::any_of(peers_, [this](const auto& entry) {
-        return !entry.second.unreachable_since && has_other_devices(entry.first);
+        return !entry.second.unreachable_since && has_other_devices(entry.second);
       });
   if (std::exchange(has_new_ids_, false) || is_disputed || !named_devices_.empty())
     named_devices_ = select_missing_devices(is_disputed);
@@ -286,7 +363,8 @@ void SummaryExchange::refine_order_times() {
     inexact_ids.push_back(id);
   }
   if (count_silent_devices() == proven_count) return;
-  for (const NodeId id : inexact_ids) freshness_.challenge_pump(id, get_time());
+  for (const NodeId id : inexact_ids)
+    freshness_.challenge_pump(id, get_time(), /*needs_echo=*/true);
 }
 
 void SummaryExchange::update_contacts() {
@@ -384,15 +462,16 @@ void SummaryExchange::refresh_reports() {
   for (auto& [id, peer] : peers_) {
     PumpReport& report = peer.report;
     copy_contact(report);
-    const SignedSummary* latest = overlay_.find_summary(id);
-    if (latest == nullptr) continue;
+    if (!peer.latest) continue;
     report.has_checked_table = report.heard_at.has_value();
-    report.has_same_devices = report.digest == own_report_.digest && !has_other_devices(id);
-    read_latest_summary(peer, latest->summary);
+    report.has_same_devices = report.digest == own_report_.digest && !has_other_devices(peer);
+    read_latest_summary(peer);
   }
 }
 
-void SummaryExchange::read_latest_summary(Peer& peer, const Summary& summary) {
+void SummaryExchange::read_latest_summary(Peer& peer) {
+  if (!peer.latest) return;
+  const Summary& summary = *peer.latest;
   PumpReport& report = peer.report;
   report.evidence = summary.evidence;
   if (report.evidence && report.evidence->ordered_at != peer.table_snapshot_id)
@@ -402,7 +481,7 @@ void SummaryExchange::read_latest_summary(Peer& peer, const Summary& summary) {
   if (!report.heard_at) return;
   const WallTime signed_at =
       get_wall_time() - std::chrono::floor<WallTime::duration>(get_time() - *report.heard_at);
-  report.clock_offset = signed_at - summary.signed_at;
+  report.clock_offset = signed_at - summary.get_wall_time();
   report.table_clock_offset =
       compute_table_offset(report.evidence, signed_at, *report.clock_offset);
 }
@@ -417,7 +496,7 @@ SilenceProof SummaryExchange::prove_silence(std::span<const NodeId> revoked_ids)
 void SummaryExchange::challenge_pumps(Instant time, std::span<const NodeId> pump_ids) {
   for (const auto& [id, peer] : peers_) {
     if (pump_ids.empty() || std::ranges::count(pump_ids, id) != 0)
-      freshness_.challenge_pump(id, has_other_devices(id) ? kNever : time);
+      freshness_.challenge_pump(id, has_other_devices(peer) ? kNever : time);
   }
 }
 

@@ -47,20 +47,26 @@ class SummaryExchange final : private OverlayListener {
  private:
   struct Peer {
     PumpReport report;
+    /// Its record with the highest version, whether a summary or a statement.
+    std::optional<Summary> latest;
+    /// Its latest statement, until the summary that is its base has arrived.
+    std::optional<SignedStatement> waiting_statement;
     /// What `report.controllers` and `report.status` were decoded from.
     AttachmentId table;
     AttachmentId table_patch;
-    ByteVector table_changes;
+    std::optional<ByteVector> table_changes;
     AttachmentId status;
     SummaryVersion table_version = 0;
-    std::uint32_t clock_id = 0;
+    SummaryVersion subset_version = 0;
     /// OrderEvidence::ordered_at of the summary that had `report.controllers`.
     std::optional<WallTime> table_snapshot_id;
     /// As the last update_contacts() has found it.
     std::optional<Instant> unreachable_since;
     /// An earlier boot's table may list controllers that the pump has lost with its disk.
     bool has_table_of_boot = false;
-    /// The state of its last urgent summary.
+    /// Summary::is_complete of the record that had `report.controllers`.
+    bool is_table_complete = false;
+    /// The state of its last complete summary.
     StateDigest completed_digest{};
 
     bool lists_id(NodeId id) const {
@@ -70,23 +76,33 @@ class SummaryExchange final : private OverlayListener {
 
   void handle_pump(NodeId pump_id) override;
   void handle_summary(const SignedSummary& summary) override;
+  void handle_statement(const SignedStatement& statement) override;
   void handle_attachment() override;
   void handle_link_loss(NodeId pump_id) override;
 
+  void take_statement(Peer& peer);
+  /// Takes a record of `size` bytes.
+  void handle_record(const Summary& summary, std::size_t size);
+  void take_latest_record(Peer& peer, const Summary& summary);
   void apply_table(Peer& peer, const Summary& summary);
+  void apply_subset(Peer& peer, const Summary& summary);
+  void store_table(Peer& peer, ConfirmationTable table);
+  void record_table_arrival(Peer& peer, const Summary& summary);
   void apply_status(Peer& peer, const Summary& summary);
+  bool is_confirmed_elsewhere(NodeId id) const;
   bool is_listed(NodeId id, bool includes_unreachable) const;
   /// The overlay may be unable to pass on the table of an unreachable pump. If
   /// `includes_unreachable`, its devices count as missing too.
   bool is_missing(NodeId id, NodeId reporter, bool includes_unreachable) const;
   ConfirmationTable select_missing_devices(bool includes_unreachable) const;
-  /// True if the latest summary of `pump_id` has this pump's state and another census.
-  bool has_other_devices(NodeId pump_id);
+  /// True if the peer's latest record has this pump's state, and its census may have a device that
+  /// this pump's lacks.
+  bool has_other_devices(const Peer& peer);
   void complete_census(Summary& summary);
   /// Makes a summary due if a device has become missing, so that it outlasts this pump's disk.
   void check_missing_devices();
   /// Sets PumpReport::evidence and the clock offsets.
-  void read_latest_summary(Peer& peer, const Summary& summary);
+  void read_latest_summary(Peer& peer);
   /// Makes a revoked pump the reporter of exactly the devices that it may have heard last.
   void update_reporters(const StateDigest& previous_digest);
   void copy_contact(PumpReport& report);

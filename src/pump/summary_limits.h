@@ -11,8 +11,10 @@ namespace fieldmesh {
 
 /// How often a pump compares its controllers with its last summary, and selects its links.
 inline constexpr Duration kSummaryInterval = 1s;
-/// A table without a change for this long names only controllers that are off or cut off.
+/// A table without a change for this long names only controllers that are off or cut off. The
+/// results of many pumps delay the last confirmations, by up to these frame times for each.
 inline constexpr Duration kSummaryStableTime = 2s;
+inline constexpr int kStableFrameTimesPerPump = 30;
 /// Even an unstable table is published after one reading interval.
 inline constexpr Duration kMaxSummaryDelay = 31s;
 /// Every link carries every summary, so these intervals are multiplied by the number of pumps. The
@@ -23,6 +25,17 @@ inline constexpr Duration kHeartbeatIntervalPerPump = 20s;
 /// An unstable table that needs new attachments waits for these, if they exceed the two above.
 inline constexpr Duration kTableStableTimePerPump = 250ms;
 inline constexpr Duration kMaxTableDelayPerPump = 2s;
+/// The longest time for which a pump withholds a change of its table.
+constexpr Duration compute_max_table_delay(int pump_count) {
+  return std::max(kMaxSummaryDelay, pump_count * kMaxTableDelayPerPump);
+}
+/// Beyond the first few, each pump that publishes a record delays the routine summaries of the
+/// others by this many frame times. With their attachments, they then take a fifth of a link's
+/// rate.
+inline constexpr int kFreeRoutineCount = 16;
+inline constexpr int kRoutineFrameTimesPerPump = 600;
+/// A statement can list this many controllers that have yet to confirm.
+inline constexpr std::size_t kMaxStragglerCount = 48;
 /// A burst has this many summaries, as far as their intervals fit into kMaxPublishBurstTime.
 inline constexpr int kPublishBurstCount = 3;
 inline constexpr Duration kMaxPublishBurstTime = 6s;

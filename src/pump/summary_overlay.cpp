@@ -156,9 +156,7 @@ void SummaryOverlay::handle_fragment(SummaryLink& link, const SummaryFragment& f
 
 void SummaryOverlay::store_summary(SignedSummary summary, NodeId source) {
   const NodeId pump_id = summary.summary.pump_id;
-  store_record({pump_id, RecordKind::kSummary},
-               {summary.summary.version, summary.bytes, summary.summary.is_urgent}, source);
-  require_attachments(pump_id, summary.summary.list_attachments());
+  store_record({pump_id, RecordKind::kSummary}, {summary.summary.version, summary.bytes}, source);
   pumps_[pump_id].summary = std::move(summary);
 }
 

@@ -22,7 +22,7 @@ class OverlayListener {
   /// `summary` is verified, and later than any other of its pump, which may be this pump.
   virtual void handle_summary(const SignedSummary& summary) = 0;
   /// The same for a statement.
-  virtual void handle_statement(const SignedStatement& /*statement*/) {}
+  virtual void handle_statement(const SignedStatement& statement) = 0;
   virtual void handle_attachment() = 0;
   virtual void handle_link_loss(NodeId pump_id) = 0;
 

@@ -57,9 +57,11 @@ Seeds generate_summary_seeds() {
   const ByteVector changes = encode_table_changes({{NodeId{7}}}, make_seed_table());
   const Summary summary{.evidence = OrderEvidence{.silent_pumps = {{NodeId{2}, 70}}},
                         .table_changes = changes,
+                        .confirmed_subset = ConfirmedSubset{.changes = changes},
                         .missing_devices = {{NodeId{5}}},
-                        .echoes = {{}},
-                        .boot_echo = BootEcho{{}, {1, 2}}};
+                        .challenges = {.ids = {NodeId{2}}},
+                        .echoes = {{NodeId{2}, 7, -5ms}},
+                        .group_echo = GroupEcho{.members = {{NodeId{3}, 0, 2s}}}};
   Seeds seeds;
   seeds.add_bytes(changes);
   seeds.add_bytes(sign_summary(DeviceSigner(PrivateKey{}), summary).bytes);

@@ -104,16 +104,17 @@ class Writer {
 };
 
 /// Appends `value` in LEB128.
-template <typename Container>
-void append_varint(Container& bytes, std::uint32_t value) {
+template <typename Container, typename Value>
+void append_varint(Container& bytes, Value value) {
   for (; value >= 0x80; value >>= 7U) bytes.push_back(static_cast<std::uint8_t>(value | 0x80U));
   bytes.push_back(static_cast<std::uint8_t>(value));
 }
 
-inline std::uint32_t read_varint(Reader& reader) {
-  std::uint32_t value = 0;
-  for (unsigned shift = 0; shift < 32; shift += 7) {
-    const std::uint32_t byte = reader.read_u8();
+template <typename Value = std::uint32_t>
+Value read_varint(Reader& reader) {
+  Value value = 0;
+  for (unsigned shift = 0; shift < 8 * sizeof(Value); shift += 7) {
+    const Value byte = reader.read_u8();
     value |= (byte & 0x7FU) << shift;
     if (byte < 0x80) break;
   }

@@ -85,20 +85,6 @@ snr_db = 20
 duty = 0.6
 burst_ms = 0.2
 """
-RESTARTED_PUMP_IDS = [pump_id for pump_id in range(1, 49) if pump_id % 8 < 5]
-STRIP_OF_PUMPS_SCENARIO = f"""
-warmup_s = 120
-duration_s = 160
-drain_s = 0
-field = {{ node_count = 128, pump_count = 48, width_m = 4156, height_m = 461 }}
-radio = {{ profile = "oqpsk-250k", loss = 0.05 }}
-traffic = {{ commands_per_s = 0.03 }}
-event = [
-  {{ at_s = 5, action = "kill", nodes = {RESTARTED_PUMP_IDS} }},
-  {{ at_s = 25, action = "restart", nodes = {RESTARTED_PUMP_IDS} }},
-  {{ at_s = 100, action = "rotate", via = [24] }},
-]
-"""
 # Strips of 440 nodes on oqpsk-250k at 20% loss.
 STRIP_SEEDS = [1200380, 1202376, 1218963, 1210657]
 # Yards on oqpsk-250k with several revoked thieves.
@@ -244,12 +230,3 @@ def test_overloaded_pump_is_refilled_before_the_scenario_ends(bin_directory: Pat
 def test_light_pump_beside_an_overloaded_one_delivers_on_time(bin_directory: Path) -> None:
     for seed in (252, 188):
         check_violations(run_simulation(bin_directory, "--random", seed), "traffic_flows")
-
-
-@mark_known_issue("the summaries of 48 pumps saturate a strip for minutes")
-def test_strip_of_many_pumps_answers_after_a_power_cut(bin_directory: Path, tmp_path: Path) -> None:
-    report = run_simulation(bin_directory, write_scenario(tmp_path, STRIP_OF_PUMPS_SCENARIO))
-    (rotation,) = report["rotations"]
-    assert rotation["adopted_count"] == rotation["eligible_count"]
-    if not rotation["has_lockout_answer"]:
-        raise KnownIssueError(rotation["lockout_s"])

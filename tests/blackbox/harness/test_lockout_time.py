@@ -33,6 +33,20 @@ event = [
   { at_s = 60, action = "rotate", via = [1] },
 ]
 """
+RESTARTED_PUMP_IDS = [pump_id for pump_id in range(1, 49) if pump_id % 8 < 5]
+STRIP_OF_PUMPS_SCENARIO = f"""
+warmup_s = 120
+duration_s = 160
+drain_s = 0
+field = {{ node_count = 128, pump_count = 48, width_m = 4156, height_m = 461 }}
+radio = {{ profile = "oqpsk-250k", loss = 0.05 }}
+traffic = {{ commands_per_s = 0.03 }}
+event = [
+  {{ at_s = 5, action = "kill", nodes = {RESTARTED_PUMP_IDS} }},
+  {{ at_s = 25, action = "restart", nodes = {RESTARTED_PUMP_IDS} }},
+  {{ at_s = 100, action = "rotate", via = [24] }},
+]
+"""
 KILL_EVENT = """
 [[event]]
 at_s = {}
@@ -78,3 +92,13 @@ def test_summaries_cross_a_long_strip_faster_than_its_relays_sleep(run_fieldmesh
 
     delays_s = [entry["lockout_s"] - entry["adoption_s"]["max"] for entry in report["rotations"]]
     assert min(delays_s) < 1.65
+
+
+def test_strip_of_many_pumps_answers_after_a_power_cut(run_fieldmesh, tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text(STRIP_OF_PUMPS_SCENARIO)
+
+    (rotation,) = json.loads(run_fieldmesh("sim", path, "--json", timeout=300).stdout)["rotations"]
+
+    assert rotation["adopted_count"] == rotation["eligible_count"]
+    assert rotation["has_lockout_answer"] is True
