@@ -1,7 +1,5 @@
 # A close waits behind a file, a query or an oversized request
 
-**Open.** No fix has been tried. The causes are from reading.
-
 **Found by** an independent test.
 
 **How it shows.**
@@ -13,6 +11,15 @@
 **Cause.** Name folding is quadratic, and `block` has no limit. CONNECT states no maximum packet
 size. Requests that wait for the mesh share threads with those that do not. The daemon parses `sites.json` in its event loop.
 
-**Fix to try.** Limit each input before the work on it, parse files outside the mutex, and give `/lockout` and `/rotation` their own threads.
+**Fix.**
+- `select_group_sites` refuses a name over 1,024 bytes before it folds it, for every interface.
+- CONNECT states a maximum packet size of 16 KiB, so the broker discards a larger command.
+- `/lockout` and `/rotation` have 4 threads of their own. They are taken from the settings' lane, because the lanes already use nearly all of the node's 64 connections.
+- The daemon and the station load a site list over 1 MiB on another thread. Meanwhile single commands, closes of groups and pauses use the previous list, and
+  the bridge holds its events, not its commands. A smaller list takes about 25 ms at most, and applies to the very next command as before.
 
-**Test.** None yet. The [codec file](codec-file-blocks-station.md) is fixed.
+**Cost.** A command over 16 KiB gets no response. A group's close during such a load has `has_site_list: false`, as with an unreadable list.
+A group's open, and the close of a block that only the new list has, still wait for the load, and so do the group commands after them.
+Closing with both lists in turn was considered, and would report each valve's second close as a duplicate.
+
+**Test.** `station/test_close_priority.py`. The [codec file](codec-file-blocks-station.md) has its own entry.

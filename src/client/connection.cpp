@@ -2,6 +2,7 @@
 
 #include <asio/post.hpp>
 
+#include "client/request.h"
 #include "client/socket_address.h"
 
 namespace fieldmesh::client {
@@ -26,8 +27,16 @@ void Connection::connect(const std::filesystem::path& socket_path, Handlers gree
 }
 
 void Connection::start_request(Json request, Handlers handlers) {
-  if (close_reason_) return post_error(std::move(handlers), kNotConnected);
+  if (close_reason_) return post_error(std::move(handlers), {kNotConnected, *close_reason_});
   request["id"] = ++last_request_id_;
+  // The node would end the connection, which leaves the outcome of every open request unknown.
+  if (request.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace).size() >=
+      kMaxLineBytes) {
+    return post_error(
+        std::move(handlers),
+        {kBadRequest,
+         fmt::format("a request must have fewer than {} bytes as ASCII JSON", kMaxLineBytes)});
+  }
   open_requests_.emplace(last_request_id_, std::move(handlers));
   if (has_greeting_) return write_line(request);
   unsent_requests_.push_back(std::move(request));
@@ -41,7 +50,8 @@ void Connection::close_with_error(std::string_view reason) {
   std::error_code ignored;
   get_socket().close(ignored);
   for (auto& [id, handlers] : std::exchange(open_requests_, {})) {
-    post_error(std::move(handlers), has_greeting_ ? kConnectionLost : kNotConnected);
+    post_error(std::move(handlers),
+               {has_greeting_ ? kConnectionLost : kNotConnected, *close_reason_});
   }
 }
 
@@ -89,10 +99,11 @@ std::function<void()> Connection::decode_result(std::uint64_t request_id, const 
   return deliver;
 }
 
-void Connection::post_error(Handlers handlers, const char* code) {
+void Connection::post_error(Handlers handlers, RequestError error) {
   asio::post(get_socket().get_executor(),
-             [this, self = shared_from_this(), on_error = std::move(handlers.on_error), code] {
-               if (!owner_.expired()) on_error({code, *close_reason_});
+             [this, self = shared_from_this(), on_error = std::move(handlers.on_error),
+              error = std::move(error)] {
+               if (!owner_.expired()) on_error(error);
              });
 }
 

@@ -33,7 +33,7 @@ class Connection final : public LineSocket {
 
   std::function<void()> decode_line(const Json& line);
   std::function<void()> decode_result(std::uint64_t request_id, const Json& result);
-  void post_error(Handlers handlers, const char* code);
+  void post_error(Handlers handlers, RequestError error);
 
   std::weak_ptr<const void> owner_;
   std::filesystem::path socket_path_;

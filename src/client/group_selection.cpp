@@ -2,6 +2,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "client/request.h"
 #include "client/valve_client.h"
 #include "host/text.h"
 
@@ -9,6 +10,8 @@ namespace fieldmesh::client {
 namespace {
 
 constexpr std::size_t kMaxSuggestedBlockCount = 20;
+/// Exceeds every spelling of a roster's 200 bytes. The time of folding is quadratic in the length.
+constexpr std::size_t kMaxBlockNameBytes = 1024;
 
 RequestError describe_unknown_block(const std::string& block, const std::vector<Site>& sites) {
   std::set<std::string> names;
@@ -26,6 +29,10 @@ RequestError describe_unknown_block(const std::string& block, const std::vector<
 
 Reply<std::vector<const Site*>> select_group_sites(const ValveGroup& group,
                                                    const std::vector<Site>& sites) {
+  if (group && group->size() > kMaxBlockNameBytes) {
+    return tl::unexpected(RequestError{
+        kBadRequest, fmt::format("block must have at most {} bytes", kMaxBlockNameBytes)});
+  }
   const auto search_key = fold_lookup_name(group.value_or(""));
   std::map<std::wstring, std::vector<const Site*>> blocks;
   // Folding takes far longer than a lookup, and a block has many sites.

@@ -1,7 +1,6 @@
 #include "daemon/farm_records.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include "crypto/host_crypto.h"
 #include "host/file.h"
@@ -33,23 +32,26 @@ FarmRecords load_farm_records(const std::filesystem::path& path, const RootPubli
 }
 
 FarmRecords SiteListWatcher::load_changed_records() {
-  const FileVersion version = read_version();
-  if (std::exchange(version_, version) == version) return {};
-  revision_ = compute_revision();
-  return load_farm_records(path_, root_key_);
+  if (!pending_contents_.valid()) {
+    const FileVersion version = read_file_version(path_);
+    if (std::exchange(version_, version) == version) return {};
+    // With both policies, the call is deferred only if no thread can be created.
+    const auto policy =
+        version.is_large() ? std::launch::async | std::launch::deferred : std::launch::deferred;
+    pending_contents_ = std::async(policy, [path = path_, root_key = root_key_] {
+      return Contents{compute_revision(path), load_farm_records(path, root_key)};
+    });
+  }
+  if (pending_contents_.wait_for(0s) == std::future_status::timeout) return {};
+  Contents contents = pending_contents_.get();
+  revision_ = contents.revision;
+  return std::move(contents.records);
 }
 
-std::optional<Bytes<4>> SiteListWatcher::compute_revision() const {
-  const Result<std::string> text = read_file(path_);
+std::optional<Bytes<4>> SiteListWatcher::compute_revision(const std::filesystem::path& path) {
+  const Result<std::string> text = read_file(path);
   if (!text) return std::nullopt;
   return take_prefix<Bytes<4>>(HostCrypto().compute_hash({to_bytes(*text)}));
-}
-
-SiteListWatcher::FileVersion SiteListWatcher::read_version() const {
-  struct stat file {};
-  if (::stat(path_.c_str(), &file) != 0) return {};
-  return {static_cast<std::int64_t>(file.st_ino), file.st_size, file.st_ctim.tv_sec,
-          file.st_ctim.tv_nsec};
 }
 
 }  // namespace fieldmesh::daemon

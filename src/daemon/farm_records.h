@@ -1,7 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 
+#include "host/file_version.h"
 #include "pump/quarantine.h"
 
 namespace fieldmesh::daemon {
@@ -16,22 +18,25 @@ class SiteListWatcher {
   SiteListWatcher(std::filesystem::path path, const RootPublicKey& root_key)
       : path_(std::move(path)), root_key_(root_key) {}
 
-  /// Returns empty records unless the file has changed since the last call, and is usable.
+  /// Returns empty records unless the file has changed since the last call, and is usable. A large
+  /// file is loaded on another thread, and a later call returns its records.
   FarmRecords load_changed_records();
   /// Returns the first bytes of the hash of the file as it was last loaded, if it was readable.
   std::optional<Bytes<4>> get_revision() const { return revision_; }
 
  private:
-  /// The inode number, the size and the status change time.
-  using FileVersion = std::array<std::int64_t, 4>;
+  struct Contents {
+    std::optional<Bytes<4>> revision;
+    FarmRecords records;
+  };
 
-  FileVersion read_version() const;
-  std::optional<Bytes<4>> compute_revision() const;
+  static std::optional<Bytes<4>> compute_revision(const std::filesystem::path& path);
 
   std::filesystem::path path_;
   RootPublicKey root_key_;
-  FileVersion version_ = read_version();
-  std::optional<Bytes<4>> revision_ = compute_revision();
+  FileVersion version_ = read_file_version(path_);
+  std::optional<Bytes<4>> revision_ = compute_revision(path_);
+  std::future<Contents> pending_contents_;
 };
 
 }  // namespace fieldmesh::daemon

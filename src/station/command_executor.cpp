@@ -15,19 +15,33 @@ constexpr std::chrono::milliseconds kMinHttpDelay{100};
 }  // namespace
 
 Json CommandExecutor::execute_command(const StationCommand& command, const CommandSource& source) {
-  check_token_scope(command, *sites_.get_snapshot().index);
   Json request = command.request;
   add_holder_name(command.holder, request);
-  if (command.controller)
+  if (command.controller) {
+    check_token_scope(command, *sites_.get_loaded_index());
     return send_to_controller(*command.controller, std::move(request), &source);
+  }
+  const SiteListCache::Snapshot sites = select_site_list(command.block, request);
+  check_token_scope(command, *sites.index);
   const std::scoped_lock lock(group_mutex_);
-  return send_to_group(command.block, std::move(request), &source);
+  return send_to_members(command.block, sites, std::move(request), &source);
+}
+
+SiteListCache::Snapshot CommandExecutor::select_site_list(const std::optional<std::string>& block,
+                                                          const Json& request) {
+  if (auto snapshot = sites_.try_get_snapshot()) return *std::move(snapshot);
+  if (request.at("method") == "valve_close") {
+    auto index = sites_.get_loaded_index();
+    if (client::select_group_sites(block, index->get_sites()))
+      return {std::move(index), "a newer site list is being loaded"};
+  }
+  return sites_.get_snapshot();
 }
 
 Json CommandExecutor::send_to_controller(NodeId controller, Json request,
                                          const CommandSource* source) {
   PumpClient pump(directory_);
-  const auto sites = sites_.get_snapshot().index;
+  const auto sites = sites_.get_loaded_index();
   pump.create_valve_client(sites->get_sites())
       .check_controller(controller, request)
       .or_else(throw_request_error);
@@ -35,15 +49,20 @@ Json CommandExecutor::send_to_controller(NodeId controller, Json request,
   return pump.call_method(request);
 }
 
-Json CommandExecutor::send_to_group(const std::optional<std::string>& block, Json request,
-                                    const CommandSource* source) {
+Json CommandExecutor::send_to_group(const std::optional<std::string>& block, Json request) {
+  return send_to_members(block, sites_.get_snapshot(), std::move(request), nullptr);
+}
+
+Json CommandExecutor::send_to_members(const std::optional<std::string>& block,
+                                      const SiteListCache::Snapshot& site_list, Json request,
+                                      const CommandSource* source) const {
   PumpClient pump(directory_);
-  const auto [sites, error] = sites_.get_snapshot();
+  const auto& [sites, error] = site_list;
   if (source) add_source(*source, pump, request);
   Json result = *pump.create_valve_client(sites->get_sites())
                      .send_to_group(block, request)
                      .or_else(throw_request_error);
-  // An unreadable newer list may have further valves.
+  // A newer list that is unreadable or still being loaded may have further valves.
   if (error) result["has_site_list"] = false;
   return result;
 }

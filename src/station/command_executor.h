@@ -51,10 +51,15 @@ class CommandExecutor {
   /// for a request that changes nothing.
   Json send_to_controller(NodeId controller, Json request, const CommandSource* source = nullptr);
   /// `request` is as for ValveClient::send_to_group().
-  Json send_to_group(const std::optional<std::string>& block, Json request,
-                     const CommandSource* source = nullptr);
+  Json send_to_group(const std::optional<std::string>& block, Json request);
 
  private:
+  /// A close of a group that the previous list has does not wait for the load of a large new list.
+  SiteListCache::Snapshot select_site_list(const std::optional<std::string>& block,
+                                           const Json& request);
+  Json send_to_members(const std::optional<std::string>& block,
+                       const SiteListCache::Snapshot& site_list, Json request,
+                       const CommandSource* source) const;
   void add_source(const CommandSource& source, const PumpClient& pump, Json& request) const;
 
   /// Tells the channels of this station from those of another one.

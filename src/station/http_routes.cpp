@@ -317,7 +317,8 @@ Json post_program_change(StationContext& station, const HttpRequest& request) {
   client::Request body(request.body);
   const auto name = body.take_required<std::string>("name");
   body.reject_unknown_fields();
-  return make_program_requests(station).change_program(name, kChange);
+  return ProgramRequests(station.directory, station.sites.get_loaded_index())
+      .change_program(name, kChange);
 }
 
 HttpResponse serve_csv(const ConcurrencyLimit& limit, StationContext& station,
@@ -436,10 +437,10 @@ std::vector<HttpRoute> list_http_routes(StationContext& station) {
   add_query("/api/v1/controllers", HttpLane::kNode, serve_without_parameters<serve_controllers>);
   add_query("/api/v1/map.geojson", HttpLane::kNode, serve_without_parameters<serve_map>);
   add_query("/api/v1/firmware", HttpLane::kNode, serve_without_parameters<serve_firmware>);
-  add_query("/api/v1/lockout", HttpLane::kNode, serve_lockout);
+  add_query("/api/v1/lockout", HttpLane::kLockout, serve_lockout);
   add_query("/api/v1/farm", HttpLane::kNode, serve_without_parameters<serve_farm>);
   add_query("/api/v1/farm/sites", HttpLane::kNode, serve_site_search);
-  add_query("/api/v1/rotation", HttpLane::kNode, serve_without_parameters<serve_rotation>);
+  add_query("/api/v1/rotation", HttpLane::kLockout, serve_without_parameters<serve_rotation>);
   add_query("/api/v1/controllers/*/valve", HttpLane::kNode,
             serve_without_parameters<serve_valve_status>);
   add_query("/api/v1/controllers/*/assignment", HttpLane::kNode,

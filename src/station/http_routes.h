@@ -17,6 +17,8 @@ enum class HttpLane : std::uint8_t {
   kMesh,
   /// Status and metrics, which must report a stalled node.
   kHealth,
+  /// Queries that wait for the other pumps' answers.
+  kLockout,
   /// The other queries that call the node.
   kNode,
   /// Queries that answer without the node.

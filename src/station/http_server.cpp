@@ -11,12 +11,13 @@ namespace {
 
 /// A thread holds at most one of the node's 64 connections, and the operator needs some too. The
 /// mesh lane has a thread beyond the limits of its routes, which refuses the excess.
-constexpr std::array<std::pair<HttpLane, std::size_t>, 7> kLaneThreadCounts{{
+constexpr std::array<std::pair<HttpLane, std::size_t>, 8> kLaneThreadCounts{{
     {HttpLane::kCommand, 1},
     {HttpLane::kProgramChange, 1},
-    {HttpLane::kConfiguration, 8},
+    {HttpLane::kConfiguration, 4},
     {HttpLane::kMesh, 33},
     {HttpLane::kHealth, 6},
+    {HttpLane::kLockout, 4},
     {HttpLane::kNode, 8},
     {HttpLane::kDatabase, 8},
 }};

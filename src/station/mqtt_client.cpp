@@ -17,6 +17,8 @@
 namespace fieldmesh::station {
 namespace {
 
+/// The broker discards a larger message, whose transfer would hold up the commands after it.
+constexpr std::uint32_t kMaxIncomingPacketBytes = 16'384;
 constexpr const char* kSystemCertificateDirectory = "/etc/ssl/certs";
 constexpr const char* kConnectionProperty = "connection";
 /// CONNECT has no packet id, and no other packet has this one.
@@ -133,8 +135,12 @@ bool MqttClient::connect_to_broker(const std::string& host, int port, const Mqtt
                                      qos_, will.is_retained && is_retain_available_, properties));
   requests_[kConnectPacket] = {.sent_at = last_request_time_, .load = window_.record_request(0)};
   connect_reason_code_ = MQTT_RC_SUCCESS;
-  int status =
-      mosquitto_connect(handle, host.c_str(), port, static_cast<int>(keepalive_interval_.count()));
+  mosquitto_property* limits = nullptr;
+  check_status(mosquitto_property_add_int32(&limits, MQTT_PROP_MAXIMUM_PACKET_SIZE,
+                                            kMaxIncomingPacketBytes));
+  int status = mosquitto_connect_bind_v5(
+      handle, host.c_str(), port, static_cast<int>(keepalive_interval_.count()), nullptr, limits);
+  mosquitto_property_free_all(&limits);
   while (status == MOSQ_ERR_SUCCESS && !failure_ && !is_acknowledged(kConnectPacket))
     status = poll_connection(kProbeInterval);
   if (connect_reason_code_ == MQTT_RC_QOS_NOT_SUPPORTED && std::exchange(qos_, 0) > 0) return false;

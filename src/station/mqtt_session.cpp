@@ -258,6 +258,11 @@ void MqttSession::handle_event_refusal(const std::string& reason) {
 }
 
 void MqttSession::load_events() {
+  // Events need the current site list, and this thread also executes the commands.
+  if (!station_.sites.try_get_snapshot()) {
+    poll_time_ = get_steady_time() + kPollInterval;
+    return;
+  }
   try {
     const InboxCursor last_cursor = station_.directory.open_store().get_last_inbox_cursor();
     const Database database = station_.directory.open_database();

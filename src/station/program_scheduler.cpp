@@ -77,7 +77,7 @@ void ProgramScheduler::advance_store(ProgramStore& store) {
   }
   advance_missed_runs(store, std::chrono::steady_clock::now() + kBacklogTimeSlice);
   alarms_.incomplete_run =
-      failure_monitor_.check_latest_runs(store, programs, *sites_.get_snapshot().index);
+      failure_monitor_.check_latest_runs(store, programs, *sites_.get_loaded_index());
 }
 
 void ProgramScheduler::advance_run(ProgramStore& store, const RunKey& key) {

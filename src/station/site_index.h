@@ -1,11 +1,13 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <set>
 #include <unordered_map>
 
+#include "host/file_version.h"
 #include "host/site_history.h"
 #include "station/pump_directory.h"
 
@@ -74,20 +76,27 @@ class SiteListCache {
   SiteListCache(std::filesystem::path path, PumpDirectory directory)
       : path_(std::move(path)), directory_(std::move(directory)) {}
 
+  /// Waits until the current file is loaded.
   Snapshot get_snapshot();
+  /// As get_snapshot(), but returns nullopt while another thread loads a large file.
+  std::optional<Snapshot> try_get_snapshot();
+  /// As try_get_snapshot(), but falls back to the previous contents.
+  std::shared_ptr<const SiteIndex> get_loaded_index();
 
  private:
-  /// The inode number, the size and the status change time.
-  using FileVersion = std::array<std::int64_t, 4>;
-
   Result<std::shared_ptr<const SiteIndex>> load_index() const;
 
   std::filesystem::path path_;
   PumpDirectory directory_;
+  /// Held during a load, and locked before `mutex_`. A writer of `version_` or `snapshot_` has
+  /// both.
+  std::mutex load_mutex_;
   std::mutex mutex_;
   std::optional<FileVersion> version_;
   Snapshot snapshot_;
   std::chrono::steady_clock::time_point retry_time_;
+  /// Last, because its destructor waits for a thread that uses the other members.
+  std::future<void> background_load_;
 };
 
 }  // namespace fieldmesh::station

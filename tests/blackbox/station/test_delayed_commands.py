@@ -23,7 +23,7 @@ VALVE_TOPIC = f"{mqtt_broker.DEVICE_TOPIC}/command/valve"
 
 
 class OpenHoldingHandler(StreamRequestHandler):
-    """Forwards a connection to the daemon, and holds each open until `is_released` is set."""
+    """Forwards a connection to the daemon, and holds requests until `is_released` is set."""
 
     def handle(self):
         with socket.socket(socket.AF_UNIX) as connection, suppress(OSError):
@@ -33,14 +33,14 @@ class OpenHoldingHandler(StreamRequestHandler):
             for request in self.rfile:
                 self.server.requests.append(json.loads(request))
                 is_open = b"valve_open" in request
-                if is_open:
+                if self.server.is_held(json.loads(request)):
                     self.server.is_holding.set()
                     self.server.is_released.wait(TIMEOUT_S)
                 connection.sendall(request)
                 reply = replies.readline()
                 if is_open:
                     self.server.open_replies.append(json.loads(reply))
-                self.wfile.write(reply)
+                self.wfile.write(self.server.rewrite_reply(reply))
 
 
 @pytest.fixture
@@ -51,6 +51,8 @@ def proxy(station):
     with ThreadingUnixStreamServer(str(socket_path), OpenHoldingHandler) as server:
         server.daemon_threads, server.daemon_path, server.open_replies = True, daemon_path, []
         server.requests = []
+        server.rewrite_reply = lambda reply: reply
+        server.is_held = lambda request: request["method"] == "valve_open"
         server.is_holding, server.is_released = threading.Event(), threading.Event()
         threading.Thread(target=server.serve_forever).start()
         yield server
