@@ -62,4 +62,18 @@ const Event& EventLog::get_retained_event(std::uint64_t min_sequence) const {
   return recent_[min_sequence - recent_.front().position.sequence];
 }
 
+std::optional<Event> EventReader::read_event(client::Timestamp now) {
+  std::optional<Event> event = log_.find_next_event(position_, now);
+  if (event && std::holds_alternative<GapEvent>(event->detail)) {
+    if (event->position.sequence < gap_end_sequence_) {
+      event = log_.find_next_event(event->position, now);
+    } else {
+      event->position.sequence = 0;
+      gap_end_sequence_ = log_.get_last_compacted_sequence();
+    }
+  }
+  if (event) position_ = event->position;
+  return event;
+}
+
 }  // namespace fieldmesh::daemon

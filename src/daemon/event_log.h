@@ -21,6 +21,10 @@ class EventLog {
   /// `now`, whose position precedes the next retained event.
   std::optional<client::Event> find_next_event(const client::EventPosition& after,
                                                client::Timestamp now) const;
+  /// Returns 0 if no event has been compacted.
+  std::uint64_t get_last_compacted_sequence() const {
+    return compacted_.empty() ? 0 : compacted_.back().position.sequence;
+  }
   /// Returns the ids of every RevocationEvent.
   std::vector<NodeId> list_revoked_ids() const;
 
@@ -33,6 +37,22 @@ class EventLog {
   std::uint64_t last_sequence_ = 0;
   std::vector<client::Event> compacted_;  // By ascending sequence.
   std::deque<client::Event> recent_;      // With consecutive sequences.
+};
+
+/// One subscriber's view of an EventLog. A gap has the sequence 0, and all retained events follow
+/// it.
+class EventReader {
+ public:
+  EventReader(const EventLog& log, client::EventPosition after) : log_(log), position_(after) {}
+
+  /// Returns nullopt at the end of the log. `now` is the time of a GapEvent.
+  std::optional<client::Event> read_event(client::Timestamp now);
+
+ private:
+  const EventLog& log_;
+  client::EventPosition position_;
+  /// The last gap covers every event that is missing before this sequence.
+  std::uint64_t gap_end_sequence_ = 0;
 };
 
 }  // namespace fieldmesh::daemon

@@ -21,14 +21,17 @@ Result<RadioFactory> prepare_radio(asio::io_context& io_context, const DaemonOpt
     return make_udp_radio_factory(io_context, medium);
   }
   const std::filesystem::path device = options.serial_device;
+  // The port keeps the device locked from this check on.
+  const auto port = std::make_shared<asio::serial_port>(io_context);
   // A device that does not exist may be plugged in later.
   if (std::error_code error; std::filesystem::exists(device, error) || error) {
-    FIELDMESH_TRY(add_context("--radio", radio::open_serial_device(io_context, device)));
+    FIELDMESH_TRY_ASSIGN(*port,
+                         add_context("--radio", radio::open_serial_device(io_context, device)));
   }
-  return [&io_context, device](NodeId node_id, HostClock& clock, auto handlers) {
-    return std::make_unique<radio::SerialRadio>(io_context, device, node_id, clock,
-                                                std::bind_front(&HostClock::adjust_time, &clock),
-                                                std::move(handlers));
+  return [&io_context, device, port](NodeId node_id, HostClock& clock, auto handlers) {
+    return std::make_unique<radio::SerialRadio>(
+        io_context, device, std::move(*port), node_id, clock,
+        std::bind_front(&HostClock::adjust_time, &clock), std::move(handlers));
   };
 }
 

@@ -74,20 +74,18 @@ class InboxStream final : public Stream {
 
 class EventStream final : public Stream {
  public:
-  EventStream(const EventLog& log, client::EventPosition after) : log_(log), position_(after) {}
+  EventStream(const EventLog& log, client::EventPosition after) : reader_(log, after) {}
 
   std::optional<Json> read_item() override {
-    const auto event = log_.find_next_event(position_, get_timestamp());
+    const auto event = reader_.read_event(get_timestamp());
     if (!event) return std::nullopt;
-    position_ = event->position;
     return Json(*event);
   }
 
   std::optional<Json> get_result() const override { return std::nullopt; }
 
  private:
-  const EventLog& log_;
-  client::EventPosition position_;
+  EventReader reader_;
 };
 
 }  // namespace

@@ -16,8 +16,8 @@ constexpr BootId kBoot{5};
 /// Returns each event's JSON without its boot and time, after a round trip through the codec.
 std::vector<std::string> read_events(const EventLog& log, EventPosition position = {}) {
   std::vector<std::string> lines;
-  while (const auto event = log.find_next_event(position, Timestamp{})) {
-    position = event->position;
+  EventReader reader(log, position);
+  while (const auto event = reader.read_event(Timestamp{})) {
     Json json = Json(*event).get<Event>();
     json.erase("boot");
     json.erase("time_us");
@@ -56,12 +56,26 @@ TEST(EventLogTest, CompactionKeepsEveryRevocationAndTheLastEpoch) {
     log.append_event(RouteEvent{is_reachable}, {});
 
   EXPECT_THAT(read_events(log),
-              ElementsAre(R"({"event":"gap","sequence":2})",
+              ElementsAre(R"({"event":"gap","sequence":0})",
                           R"({"event":"revocation","sequence":3,"revoked":[7,8,9]})",
                           R"({"event":"epoch","sequence":4,"epoch":3,"key_id":"ab00000000000000"})",
-                          R"({"event":"gap","sequence":5})",
                           R"({"event":"route","sequence":6,"reachable":false})",
                           R"({"event":"route","sequence":7,"reachable":true})"));
+  for (const std::uint64_t sequence : {1, 4})
+    EXPECT_EQ(read_events(log, {kBoot, sequence}), read_events(log)) << sequence;
+}
+
+TEST(EventLogTest, ReaderThatFallsBehindAgainGetsAnotherGap) {
+  EventLog log(kBoot, /*capacity=*/1);
+  log.append_event(RevocationEvent{{NodeId{7}}}, {});
+  EventReader reader(log, {kBoot, 1});
+  for (int round = 0; round < 2; ++round) {
+    for (const bool is_reachable : {true, false, true})
+      log.append_event(RouteEvent{is_reachable}, {});
+    std::vector<std::string> names;
+    while (const auto event = reader.read_event({})) names.push_back(Json(*event).at("event"));
+    EXPECT_THAT(names, ElementsAre("gap", "revocation", "route", "route"));
+  }
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ constexpr Duration kConnectInterval = 250ms;
 /// The radio is lost after this many unanswered polls, or 7 s. A count is used instead of a
 /// deadline so that a pause of the node does not look like a failure of the radio.
 constexpr int kMaxUnansweredCount = 20;
+/// An idle node keeps the heartbeat interval for this many unanswered polls.
+constexpr int kMaxMissedHeartbeatCount = 1;
 
 }  // namespace
 
@@ -87,6 +89,11 @@ void RadioClient::poll_radio() {
   polled_sequence_ = state_.sequence;
 }
 
+void RadioClient::handle_link_failure() {
+  unanswered_count_ = std::max(unanswered_count_, kMaxMissedHeartbeatCount + 1);
+  schedule_poll();
+}
+
 void RadioClient::change_attachment(std::uint64_t attachment_id) {
   const bool was_connected = std::exchange(state_.attachment_id, attachment_id) != 0;
   state_.received_frame_count = 0;
@@ -139,8 +146,8 @@ void RadioClient::schedule_poll() {
 
 Duration RadioClient::get_poll_interval() const {
   if (!is_connected()) return kConnectInterval;
-  const bool is_waiting =
-      has_request_ || acknowledged_sequence_ < changed_sequence_ || unanswered_count_ > 1;
+  const bool is_waiting = has_request_ || acknowledged_sequence_ < changed_sequence_ ||
+                          unanswered_count_ > kMaxMissedHeartbeatCount;
   return is_waiting ? retransmit_interval_ : kHeartbeatInterval;
 }
 

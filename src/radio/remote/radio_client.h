@@ -34,6 +34,8 @@ class RadioClient : public Radio {
   void finish_batch();
   /// The instant of the latest set_timer() has come.
   void poll_radio();
+  /// Polls at the retransmission interval until the radio answers again.
+  void handle_link_failure();
 
   // ---- Implemented by the link ----
 

@@ -37,17 +37,21 @@ Result<asio::serial_port> open_serial_device(asio::io_context& io_context,
   return port;
 }
 
-SerialRadio::SerialRadio(asio::io_context& io_context, std::filesystem::path device, NodeId node_id,
-                         Clock& clock, std::function<void(Duration)> adjust_clock,
-                         Handlers handlers)
+SerialRadio::SerialRadio(asio::io_context& io_context, std::filesystem::path device,
+                         asio::serial_port port, NodeId node_id, Clock& clock,
+                         std::function<void(Duration)> adjust_clock, Handlers handlers)
     : HostRadio(node_id, clock, std::move(handlers)),
       io_context_(io_context),
       device_(std::move(device)),
       clock_(clock),
       adjust_clock_(std::move(adjust_clock)),
-      port_(io_context),
+      port_(std::move(port)),
       timer_(io_context) {
-  open_port();
+  if (port_.is_open()) {
+    start_read();
+  } else {
+    open_port();
+  }
   start_session();
 }
 
@@ -90,6 +94,7 @@ void SerialRadio::close_port(std::error_code error) {
   port_.close(error);
   written_packet_.clear();
   waiting_datagram_.reset();
+  handle_link_failure();
 }
 
 void SerialRadio::start_read() {

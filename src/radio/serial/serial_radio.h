@@ -20,9 +20,11 @@ namespace fieldmesh::radio {
 /// Opens its device again after any error. `io_context` must not run after its destruction.
 class SerialRadio final : public HostRadio {
  public:
+  /// `port` is from open_serial_device(), or closed.
   /// `adjust_clock` adds its argument to `clock`, without letting it run backwards.
-  SerialRadio(asio::io_context& io_context, std::filesystem::path device, NodeId node_id,
-              Clock& clock, std::function<void(Duration)> adjust_clock, Handlers handlers);
+  SerialRadio(asio::io_context& io_context, std::filesystem::path device, asio::serial_port port,
+              NodeId node_id, Clock& clock, std::function<void(Duration)> adjust_clock,
+              Handlers handlers);
 
  private:
   void send_datagram(const Datagram& datagram) override;

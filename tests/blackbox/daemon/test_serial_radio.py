@@ -173,3 +173,15 @@ def test_two_nodes_cannot_share_a_device(local_mesh):
     start_serial_node(local_mesh, PUMP)
     command = get_serial_command(local_mesh, THIEF, f"serial:{get_device(local_mesh, PUMP)}")
     assert "in use by another process" in run_refused_daemon(command, 1)
+
+
+def test_device_stays_locked_during_the_start(local_mesh):
+    connect_to_medium(local_mesh, PUMP)
+    radio = f"serial:{get_device(local_mesh, PUMP)}"
+    for _ in range(5):
+        daemons = [local_mesh.start_process(*get_serial_command(local_mesh, node_id, radio))
+                   for node_id in (PUMP, THIEF)]
+        wait_until(lambda: any(daemon.poll() == 1 for daemon in daemons), 20)
+        for daemon in daemons:
+            daemon.kill()
+            daemon.wait()

@@ -79,6 +79,17 @@ def test_only_the_bridge_sees_a_command(station, broker):
     assert not any(token.encode() in message.payload for message in received)
 
 
+@pytest.mark.parametrize("suffix", [f"device/{RELAY}/event/up", "state/conn", "alarms"])
+def test_only_a_pump_can_publish_its_topics(broker, suffix):
+    reader, messages = broker.connect_client("log")
+    bridge, _ = broker.connect_client(str(PUMP))
+    for client, name in ((reader, "log"), (reader, PUMP), (bridge, 9), (bridge, PUMP)):
+        payload = "bridge" if client is bridge else "reader"
+        client.publish(f"application/{name}/{suffix}", payload, qos=1).wait_for_publish()
+    message = messages.get(timeout=TIMEOUT_S)
+    assert (message.topic, message.payload) == (f"application/{PUMP}/{suffix}", b"bridge")
+
+
 def test_host_that_may_be_remote_needs_tls(station, broker):
     host = "127.1"  # The resolver maps it to 127.0.0.1, but to the station it is a host name.
     broker.start_bridge(host=host)
