@@ -1,7 +1,5 @@
 # The console shows stale or wrong state
 
-**Open.** No fix has been tried. The causes are from reading.
-
 **Found by** an independent test in Chromium.
 
 **How it shows.**
@@ -12,9 +10,19 @@
 - A double click on Pause resumes the program. Save in the form of a deleted program creates it again.
 - The chart labels 200000300 as "000300". A search that matches a local site omits those of other pumps.
 
-**Cause.** `recovery_notice.cpp` does not consider programs or codecs, `renderConnectionError` does not mark dialogs, and `describeOutcome` does not know
-of a standby. Pause and Resume are one button, and a deletion leaves the form open. The others were not traced.
+**Cause.** Dialogs were refreshed only by a successful poll, and nothing marked them after a failed one. Whole farm took a pump's last report for its state.
+A pump's status skips valves that were closed and have no command. `describeOutcome` took `assigned_pump` for "no command". Pause and Resume were one button.
+The chart's margin was fixed, and the farm was searched only without a local match. `recovery_notice.cpp` considered only the database.
 
-**Fix to try.** Mark each view with the age of its data, name what a lost disk held, and close the form when its program is deleted.
+**Fix.**
+- One `StaleMarker` for each dialog and the update panel turns its data grey, and shows their time, when its own request or the page's poll fails.
+- An unreachable pump's alarms and valves are unknown, with the last report below. Alarms have titles. The reader of a status adds its silent controllers to `unknown_valves`.
+- A block's dialog follows a standby's closes, and says that a standby cannot open.
+- Pause and Resume are two buttons. A change without an answer "may or may not" have happened. The form closes when any client deletes its program.
+- The notice names programs and codecs, takes 7 lines at most, and its details refresh. A pump without programs says that it inherits none.
+- The chart's margin follows its labels, and a search always lists other pumps' matches.
 
-**Test.** The expected failure `test_form_does_not_recreate_a_deleted_program`.
+**Cost.** A silent controller's closed valve is unknown after 130 s in its pump's console, but only after 5 minutes in Whole farm.
+Listing it in the pump's status would transmit each controller of a silent area twice.
+
+**Test.** `console/test_console_{staleness,programs,farm,coverage}.py`, `test_console_closes_a_block_at_a_standby` and `test_chart_shows_long_value_labels_whole`.

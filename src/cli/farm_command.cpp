@@ -52,10 +52,13 @@ std::string describe_pump_status(const client::Json& pump, const client::Json& o
   const client::Json& revision = pump.at("site_list_revision");
   const client::Json& alarms = pump.at("alarms");
   std::string text = fmt::format(
-      "\n  Status of {}: {} controllers, site list {}{}\n  Alarms: {}",
+      "\n  Status of {}: {} controllers, site list {}{}\n  {}Alarms: {}",
       describe_age(pump.at("status_us"), now), pump.at("controller_count").dump(),
       revision.is_null() ? "missing" : revision.get<std::string>(),
       revision.is_null() || revision == own_revision ? "" : " (differs from this pump's)",
+      pump.at("state") == "reachable"
+          ? ""
+          : "Its present alarms and valves are unknown. It last reported:\n  ",
       alarms.is_null() ? "unknown, because no station runs there"
       : alarms.empty() ? "none"
                        : fmt::to_string(fmt::join(alarms.get<std::vector<std::string>>(), ", ")));

@@ -42,6 +42,18 @@ Json encode_optional_time(std::optional<Timestamp> time) {
   return time ? Json(to_microseconds(*time)) : Json();
 }
 
+/// Adds the silent controllers to `unknown_valves`. A pump transmits each of them only once.
+void add_silent_valves(const SiteLookup& lookup, Json& result) {
+  if (result.at("silent_controllers").empty()) return;
+  std::set<NodeId> ids;
+  for (const char* name : {"silent_controllers", "unknown_valves"}) {
+    for (const Json& device : result.at(name)) ids.insert(device.at("id").get<NodeId>());
+  }
+  for (const Json& device : result.at("open_valves")) ids.erase(device.at("id").get<NodeId>());
+  Json& valves = result.at("unknown_valves") = Json::array();
+  for (const NodeId id : ids) valves.push_back(lookup.encode_device(id));
+}
+
 /// Sets the members of `result` that come from the method `pump_status`.
 Result<> add_pump_status(const RequestSender& send_request, const PumpSummaries& summaries,
                          const SiteLookup& lookup, Json& result) {
@@ -67,6 +79,7 @@ Result<> add_pump_status(const RequestSender& send_request, const PumpSummaries&
       }
     }
   }
+  add_silent_valves(lookup, result);
   return {};
 }
 

@@ -83,7 +83,10 @@ std::string describe_messages(const Recovery& recovery, PeriodMember member,
 }
 
 std::string describe_next_step(const Recovery& recovery) {
-  std::vector<std::string_view> steps{"send again the commands that are still needed"};
+  std::vector<std::string_view> steps{recovery.loss.is_empty
+                                          ? "set any programs again, and copy any codecs.json back"
+                                          : "check the programs and codecs.json",
+                                      "send again the commands that are still needed"};
   if (!list_unreported_sites(recovery).empty())
     steps.emplace_back("check the controllers that have not reported, before their logs overflow");
   if (sum_periods(recovery, &SiteRecovery::lost).message_count > 0 ||
@@ -118,12 +121,15 @@ Json encode_period(const MessagePeriod& period) {
 std::string describe_recovery(const Recovery& recovery, const SiteIndex& sites) {
   const DiskLoss& loss = recovery.loss;
   std::string text = fmt::format(
-      "the pump started at {} with {} database{}. Recovered: {}. Awaited: {}. "
+      "the pump started at {} with {} database{}. {}. Recovered: {}. Awaited: {}. "
       "Known to be lost: {}. Unknown: {}. ",
       format_to_seconds(loss.get_first_start_time()),
       loss.is_empty ? "an empty" : "a restored or copied",
       loss.last_kept_at ? " whose last message arrived at " + format_to_seconds(*loss.last_kept_at)
                         : "",
+      loss.is_empty
+          ? "Any programs and codecs of a lost disk are gone, and such a program no longer waters"
+          : "Its programs and codecs may be outdated or missing",
       describe_messages(recovery, &SiteRecovery::recovered, sites),
       describe_messages(recovery, &SiteRecovery::awaited, sites),
       describe_messages(recovery, &SiteRecovery::lost, sites),

@@ -81,6 +81,8 @@ TEST_F(RecoveryNoticeTest, NamesSitesAndPeriodsAndLastsAcrossRestarts) {
   recovery.add_unreported_controllers(table);
   EXPECT_THAT(describe_recovery(recovery, sites),
               AllOf(HasSubstr("started at 2024-10-04T01:00:00Z with an empty database. "
+                              "Any programs and codecs of a lost disk are gone, and such a program "
+                              "no longer waters. "
                               "Recovered: 4 messages of 1 controller(s) (7 \"Ford\") "
                               "from 2024-10-04T00:00:10Z until 2024-10-04T00:00:13Z. "
                               "Awaited: 6 messages of 1 controller(s) (7 \"Ford\") "

@@ -6,14 +6,25 @@ import { ApiError } from "./api.js";
 import { CommandFailure } from "./command_failure.js";
 import { addClickListener, addSubmitListener, renderItems, setText, setTextById } from "./dom.js";
 import { formatCount, formatName, formatNumber } from "./format.js";
+import { StaleMarker } from "./staleness.js";
 import { describeFailure, sendValveCommand } from "./valve_commands.js";
 import { CANCEL_REASONS, COMMAND_TONES, describeValve, getOutcome } from "./valves.js";
 
 /** @typedef {import("./types").Controller} Controller */
 /** @typedef {import("./types").GroupMember} GroupMember */
 
-/** @type {{title: string, status: string} & import("./types").GroupResult} */
-const NO_COMMAND = { title: "", status: "", valves: [], remaining_pumps: [], has_site_list: true };
+/**
+ * @typedef {object} CommandContext
+ * @property {string} title
+ * @property {string} status
+ * @property {Set<number>} standbyIds The controllers whose standby this pump was at the click.
+ */
+
+/** @type {CommandContext & import("./types").GroupResult} */
+const NO_COMMAND = {
+  title: "", status: "", standbyIds: new Set(), valves: [], remaining_pumps: [],
+  has_site_list: true,
+};
 
 /**
  * @param {CommandFailure} failure
@@ -29,7 +40,8 @@ function recordIncompleteResult(failure, title, result) {
   }
   if (!has_site_list) {
     const reason = unlistedIds.length > 0
-      ? `lacks ${formatCount(unlistedIds.length, "controller")} of the mesh` : "is unusable";
+      ? `lacks ${formatCount(unlistedIds.length, "controller")} of the mesh`
+      : "is unusable, or still loading";
     messages.push(`“${title}” may have missed valves: sites.json ${reason}.`);
   }
   failure.recordError(messages.join(" "), has_site_list ? failedIds : []);
@@ -39,11 +51,14 @@ function recordIncompleteResult(failure, title, result) {
  * @param {GroupMember} member
  * @param {Controller | undefined} controller
  * @param {boolean} isTableNewer Whether `controller` was read after the command was stored.
+ * @param {boolean} isStandby
  * @returns {{label: string, tone: import("./types").Tone, isConfirmed?: boolean}}
  */
-function describeOutcome({ command, error, assigned_pump }, controller, isTableNewer) {
+function describeOutcome({ command, error, assigned_pump }, controller, isTableNewer, isStandby) {
   if (error) return { label: `Command ${describeFailure(new ApiError(error))}`, tone: "critical" };
-  if (assigned_pump) return { label: `Assigned to pump ${assigned_pump}`, tone: "warning" };
+  if (assigned_pump && !isStandby) {
+    return { label: `Assigned to pump ${assigned_pump}`, tone: "warning" };
+  }
   if (!controller && isTableNewer) return { label: "Unknown: not listed here", tone: "warning" };
   const latest = controller && controller.valve;
   if (!controller || !command || !latest) return { label: "Waiting…", tone: "neutral" };
@@ -56,10 +71,31 @@ function describeOutcome({ command, error, assigned_pump }, controller, isTableN
   if (latest.message_id !== command.message_id || ["queued", "stored"].includes(latest.state)) {
     return position;
   }
-  if (getOutcome(latest) === "applied") return { ...position, isConfirmed: true };
+  if (getOutcome(latest) === "applied") {
+    // A standby knows that its close was applied, but not whether the valve's pump has reopened it.
+    const isUnknown = isStandby && controller.valve_state.position === "unknown";
+    if (isUnknown) return { label: "Close confirmed", tone: "neutral", isConfirmed: true };
+    return { ...position, isConfirmed: true };
+  }
   const { reason } = latest;
   if (reason) return { label: `No effect: ${CANCEL_REASONS[reason]}`, tone: "warning" };
   return { label: `Command ${latest.state}`, tone: COMMAND_TONES[latest.state] };
+}
+
+/** @param {typeof NO_COMMAND} command */
+function describeRemainingPumps({ title, valves, remaining_pumps, standbyIds }) {
+  const commandedIds = new Set(valves.filter(({ command }) => command)
+    .map(({ controller }) => controller).filter((id) => standbyIds.has(id)));
+  const pumps = remaining_pumps
+    .map((pump) => ({ ...pump, ids: pump.controllers.filter((id) => !commandedIds.has(id)) }))
+    .filter(({ ids }) => ids.length > 0);
+  if (pumps.length === 0) return "";
+  const names = pumps.map(({ pump, site, ids }) =>
+    `${site || `pump ${pump}`} (${formatCount(ids.length, "valve")})`).join(", ");
+  const standbyCount = pumps.flatMap(({ ids }) => ids).filter((id) => standbyIds.has(id)).length;
+  return `Other pumps’ valves got no command. Repeat “${title}” on: ${names}.` + (standbyCount > 0
+    ? ` This pump is the standby for ${formatNumber(standbyCount)} of them, and a standby cannot ` +
+      "open a valve. If their pump stays down, see “fieldmesh move”." : "");
 }
 
 export class BlockDialog {
@@ -76,6 +112,7 @@ export class BlockDialog {
     this.select = getElement("blocks", HTMLSelectElement);
 
     const dialog = getElement("block-dialog", HTMLDialogElement);
+    this.staleMarker = new StaleMarker(dialog);
     const duration = getElement("block-duration", HTMLInputElement);
     addClickListener("show-block-dialog", () => {
       dialog.showModal();
@@ -95,6 +132,7 @@ export class BlockDialog {
   setTable({ controllers, time_us }) {
     this.controllers = new Map(controllers.map((controller) => [controller.id, controller]));
     this.nowUs = time_us;
+    this.staleMarker.recordUpdate();
     this.isTableNewer = true;
     for (const failure of this.failures.values()) {
       failure.clearIfResolved((id) => this.controllers.get(id));
@@ -126,11 +164,12 @@ export class BlockDialog {
   }
 
   renderOutcomes() {
-    const { title, status, valves: members, remaining_pumps: pumps } = this.lastCommand;
+    const { title, status, valves: members, standbyIds } = this.lastCommand;
     const outcomes = members.map((member) => ({
       id: member.controller,
       site: member.site,
-      ...describeOutcome(member, this.controllers.get(member.controller), this.isTableNewer),
+      ...describeOutcome(member, this.controllers.get(member.controller), this.isTableNewer,
+        standbyIds.has(member.controller)),
     }));
     const confirmed = outcomes.filter(({ isConfirmed }) => isConfirmed);
     const rows = [...outcomes.filter(({ isConfirmed }) => !isConfirmed), ...confirmed];
@@ -143,10 +182,7 @@ export class BlockDialog {
     const summary = title && `${title}: ${formatNumber(confirmed.length)} of ` +
       `${formatCount(members.length, "valve")} confirmed on this pump.`;
     setTextById("block-summary", `${summary} ${status}`.trim());
-    const remaining = pumps.map(({ pump, site, controllers }) =>
-      `${site || `pump ${pump}`} (${formatCount(controllers.length, "valve")})`).join(", ");
-    setTextById("block-remaining", remaining &&
-      `Other pumps’ valves got no command. Repeat “${title}” on: ${remaining}.`);
+    setTextById("block-remaining", describeRemainingPumps(this.lastCommand));
   }
 
   /** A failure stays in view also outside the dialog. */
@@ -165,7 +201,8 @@ export class BlockDialog {
     const members =
       [...this.controllers.values()].filter(({ block }) => !key || foldBlockName(block) === key);
     const controllerIds = members.flatMap(({ id, replaced_ids }) => [id, ...replaced_ids]);
-    const command = { ...NO_COMMAND, status: `${title}: sending…` };
+    const standbyIds = new Set(members.filter(({ standby }) => standby).map(({ id }) => id));
+    const command = { ...NO_COMMAND, standbyIds, status: `${title}: sending…` };
     const failure =
       new CommandFailure(request, members.filter(({ state }) => state !== "revoked"), this.nowUs);
     this.lastCommand = command;

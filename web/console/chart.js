@@ -6,6 +6,8 @@ import { formatPeriod } from "./format.js";
 
 const HEIGHT = 260;
 const MARGIN = { top: 10, right: 10, bottom: 24, left: 48 };
+/** At least the width of a digit of the labels. */
+const CHARACTER_WIDTH = 8;
 const MIN_BAND_WIDTH = 2;
 const TIME_LABEL_WIDTH = 110;
 const TWO_DAYS_US = 2 * 86400e6;
@@ -36,7 +38,7 @@ function listValueTicks(values) {
   const first = Math.floor(min / step);
   const count = Math.max(Math.ceil(max / step) - first, 1) + 1;
   return Array.from({ length: count },
-    (_, index) => Number(((first + index) * step).toPrecision(12)));
+    (_, index) => Number(((first + index) * step).toPrecision(15)));
 }
 
 /**
@@ -60,8 +62,10 @@ function formatLine(points) {
  */
 export function drawChart(container, { from_us, to_us, undecoded_us }, points, bands) {
   const width = container.clientWidth;
-  const [left, right, bottom] = [MARGIN.left, width - MARGIN.right, HEIGHT - MARGIN.bottom];
   const ticks = listValueTicks(points.map(([, value]) => value));
+  const left =
+    Math.max(MARGIN.left, ...ticks.map((tick) => (String(tick).length + 1) * CHARACTER_WIDTH));
+  const [right, bottom] = [width - MARGIN.right, HEIGHT - MARGIN.bottom];
   /** @param {number} timeUs */
   const getX = (timeUs) =>
     left + (right - left) * Math.min(Math.max((timeUs - from_us) / (to_us - from_us), 0), 1);

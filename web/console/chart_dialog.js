@@ -6,6 +6,7 @@ import { drawChart } from "./chart.js";
 import { COVERAGE_STATES } from "./coverage_panel.js";
 import { addClickListener, setTextById } from "./dom.js";
 import { formatCount, formatError, formatName, formatValue } from "./format.js";
+import { StaleMarker } from "./staleness.js";
 
 /** @typedef {import("./chart.js").Band} Band */
 
@@ -31,6 +32,7 @@ function listGaps(controllers, period) {
 export class ChartDialog {
   constructor() {
     this.dialog = getElement("chart-dialog", HTMLDialogElement);
+    this.staleMarker = new StaleMarker(this.dialog);
     this.valueSelect = getElement("chart-value", HTMLSelectElement);
     this.periodSelect = getElement("chart-period", HTMLSelectElement);
     this.lastDayInput = getElement("chart-last-day", HTMLInputElement);
@@ -99,6 +101,7 @@ export class ChartDialog {
       const visibleBands =
         bands.filter((band) => band.to_us >= result.from_us && band.from_us <= result.to_us);
       this.data = { result, bands: visibleBands };
+      this.staleMarker.recordUpdate();
       this.renderValueOptions(result);
       this.renderChart();
     } catch (error) {

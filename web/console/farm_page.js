@@ -1,12 +1,14 @@
 // The status of every pump, as this pump has it from their summaries. A poll transmits nothing.
 
 import { getElement } from "../shared/elements.js";
+import { getAlarmTitle } from "./alarm_titles.js";
 import { fetchJson } from "./api.js";
 import { renderItems, setText, setTextById } from "./dom.js";
 import { connectFarmSearch } from "./farm_search.js";
 import {
   formatAge, formatCount, formatError, formatName, formatNumber, formatTime,
 } from "./format.js";
+import { describeStaleness } from "./staleness.js";
 
 /** @typedef {import("./types").FarmStatus} FarmStatus */
 /** @typedef {import("./types").FarmPump} FarmPump */
@@ -14,6 +16,8 @@ import {
 
 const POLL_INTERVAL_MS = 3000;
 const MAX_LISTED_COUNT = 500;
+
+let lastUpdateUs = 0;
 
 /** @type {Record<FarmPump["state"], [string, import("./types").Tone]>} */
 const STATES = {
@@ -87,10 +91,15 @@ function renderPump([name, badge, knowledge, alarms, firmware, ...lists], pump, 
   else if (pump.out_of_service) setText(badge, `${label}, out of service`, "neutral");
   else setText(badge, label, tone);
   setText(knowledge, describeKnowledge(pump, farm));
-  if (!pump.alarms) setText(alarms, "Alarms unknown", "neutral");
-  else if (pump.alarms.length === 0) setText(alarms, "No alarm", "neutral");
-  else setText(alarms, `Alarms: ${pump.alarms.join(", ")}`, "warning");
-  setText(firmware, describeFirmware(pump.firmware));
+  const isCurrent = pump.id === farm.pump || pump.state === "reachable";
+  const titles = (pump.alarms || []).map(getAlarmTitle).join("\n");
+  if (isCurrent && pump.alarms) {
+    setText(alarms, titles ? `Alarms:\n${titles}` : "No alarm", titles ? "warning" : "neutral");
+  } else {
+    setText(alarms, `Alarms unknown${titles && `. Last reported:\n${titles}`}`, "neutral");
+  }
+  const counts = describeFirmware(pump.firmware);
+  setText(firmware, isCurrent ? counts : counts && `Last reported: ${counts}`);
   LISTS.forEach(([key, title], index) => {
     const devices = pump[key];
     const lines = (devices || []).slice(0, MAX_LISTED_COUNT)
@@ -98,13 +107,16 @@ function renderPump([name, badge, knowledge, alarms, firmware, ...lists], pump, 
     if (devices && devices.length > lines.length) {
       lines.push(`And ${formatNumber(devices.length - lines.length)} more`);
     }
-    setText(lists[2 * index], `${title}: ${devices ? formatNumber(devices.length) : "unknown"}`);
+    if (!isCurrent && lines.length > 0) lines.unshift("Last reported:");
+    const count = devices && isCurrent ? formatNumber(devices.length) : "unknown";
+    setText(lists[2 * index], `${title}: ${count}`);
     setText(lists[2 * index + 1], lines.join("\n"));
   });
 }
 
 /** @param {FarmStatus} farm */
 function renderFarm(farm) {
+  lastUpdateUs = farm.time_us;
   const reachableCount = farm.pumps.filter(({ state }) => state === "reachable").length;
   setTextById("farm-summary", `${reachableCount} of ${formatCount(farm.pumps.length, "pump")} ` +
     `reachable from pump ${farm.pump} · updated ${formatTime(farm.time_us)}`);
@@ -119,10 +131,10 @@ async function pollFarm() {
   try {
     renderFarm(await fetchJson("farm"));
   } catch (error) {
-    errorText = `No live data: ${formatError(error)}. Retrying…`;
+    errorText = describeStaleness(formatError(error), lastUpdateUs);
   }
   setTextById("connection-error", errorText);
-  getElement("pumps", HTMLElement).classList.toggle("stale", Boolean(errorText));
+  document.body.classList.toggle("stale", Boolean(errorText));
   setTimeout(pollFarm, POLL_INTERVAL_MS);
 }
 

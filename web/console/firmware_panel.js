@@ -5,6 +5,7 @@ import { fetchFirmware } from "./api.js";
 import { DeviceList } from "./device_list.js";
 import { addItemClickListener, setText, setTextById } from "./dom.js";
 import { formatCount, formatName, formatNumber } from "./format.js";
+import { StaleMarker } from "./staleness.js";
 
 /** @typedef {import("./types").FirmwareProgress} FirmwareProgress */
 
@@ -19,6 +20,7 @@ export class FirmwarePanel {
   /** @param {(id: number) => void} onSelect */
   constructor(onSelect) {
     this.section = getElement("firmware", HTMLElement);
+    this.staleMarker = new StaleMarker(this.section);
     /** @type {DeviceList<import("./types").FirmwareStraggler>} */
     this.stragglers = new DeviceList("firmware-stragglers", ([name, detail], straggler) => {
       const { state, stored_percent } = straggler;
@@ -30,9 +32,12 @@ export class FirmwarePanel {
   }
 
   async pollProgress() {
-    const progress = await fetchFirmware().catch(() => null);
-    this.section.classList.toggle("stale", !progress);
-    if (progress) this.renderProgress(progress);
+    try {
+      this.renderProgress(await fetchFirmware());
+      this.staleMarker.recordUpdate();
+    } catch (error) {
+      this.staleMarker.recordError(error);
+    }
     setTimeout(() => this.pollProgress(), POLL_INTERVAL_MS);
   }
 

@@ -16,7 +16,10 @@ import { formatCount, formatError, formatTime } from "./format.js";
 import { LockoutPanel } from "./lockout_panel.js";
 import { initializeOrderDialog } from "./order_dialog.js";
 import { ProgramDialog } from "./program_dialog.js";
-import { initializeRecoveryDialog, showRecoveryDialog } from "./recovery_dialog.js";
+import {
+  initializeRecoveryDialog, refreshRecoveryDialog, showRecoveryDialog,
+} from "./recovery_dialog.js";
+import { describeStaleness, setConnectionError, setStationClock } from "./staleness.js";
 import { initializeToken } from "./token.js";
 import { ValuesDialog } from "./values_dialog.js";
 import { recordStationTime } from "./valve_commands.js";
@@ -36,6 +39,7 @@ const controllerPanels =
   [map, list, detailPanel, chartDialog, new CoveragePanel(), new DiagnosticsPanel()];
 
 let lastUpdateUs = 0;
+let pumpId = 0;
 let pollTimer = 0;
 let pollCancellation = new AbortController();
 
@@ -59,13 +63,26 @@ function renderAlarms({ alarms }) {
   });
 }
 
+async function refreshAlarms() {
+  const { classList } = getElement("alarms", HTMLElement);
+  try {
+    renderAlarms(await fetchStatus());
+    classList.remove("stale");
+  } catch (error) {
+    classList.add("stale");
+    throw error;
+  }
+}
+
 /** @param {import("./types").ControllerTable} table */
 function renderTable(table) {
   const { pump, controllers, time_us } = table;
   const name = pump.site || `Pump ${pump.id}`;
   const isFirstTable = !lastUpdateUs;
   lastUpdateUs = time_us;
+  pumpId = pump.id;
   recordStationTime(time_us);
+  setStationClock(time_us);
   document.title = `${name} · Fieldmesh`;
   setTextById("pump-name", name);
   setTextById("pump-summary", `Pump ${pump.id} · ${formatCount(controllers.length, "controller")}` +
@@ -73,14 +90,15 @@ function renderTable(table) {
   for (const panel of [...controllerPanels, blockDialog, programDialog, valuesDialog]) {
     panel.setTable(table);
   }
+  refreshRecoveryDialog();
   const { selectedId } = loadViewState();
   if (isFirstTable && selectedId) showController(selectedId);
 }
 
 /** @param {string} reason Empty while the data is current. */
 function renderConnectionError(reason) {
-  const age = lastUpdateUs ? ` The page shows the state at ${formatTime(lastUpdateUs)}.` : "";
-  setTextById("connection-error", reason && `No live data: ${reason}.${age} Retrying…`);
+  setTextById("connection-error", describeStaleness(reason, lastUpdateUs));
+  setConnectionError(reason);
   getElement("main", HTMLElement).classList.toggle("stale", Boolean(reason));
   if (reason) lockoutPanel.clearVerdict("There is no current data.");
 }
@@ -98,7 +116,7 @@ async function pollStation() {
   const { signal } = pollCancellation;
   try {
     // The station reports alarms even while its node is down and the other requests fail.
-    const [table] = await Promise.all([fetchControllers(signal), fetchStatus().then(renderAlarms)]);
+    const [table] = await Promise.all([fetchControllers(signal), refreshAlarms()]);
     if (signal.aborted) return;
     renderConnectionError("");
     // Valves must stay operable without a lockout answer, which may wait for the farthest pump.
@@ -113,7 +131,7 @@ async function pollStation() {
 
 initializeToken();
 connectFarmSearch(list.search, getElement("other-sites", HTMLElement),
-  () => getElement("rows", HTMLElement).childElementCount === 0);
+  () => (getElement("rows", HTMLElement).childElementCount > 0 ? pumpId : 0));
 new FirmwarePanel(selectController);
 initializeOrderDialog(pollStation);
 initializeRecoveryDialog();

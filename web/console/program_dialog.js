@@ -2,10 +2,11 @@
 
 import { getElement } from "../shared/elements.js";
 import { foldBlockName } from "../shared/search.js";
-import { fetchJson, postJson } from "./api.js";
+import { fetchJson, isRefusal, postJson } from "./api.js";
 import { addClickListener, renderItems, setText, setTextById } from "./dom.js";
 import { formatCount, formatDuration, formatError, formatName } from "./format.js";
 import { DAYS, ProgramForm } from "./program_form.js";
+import { StaleMarker } from "./staleness.js";
 
 /** @typedef {import("./types").Program} Program */
 /** @typedef {import("./types").ProgramRun} ProgramRun */
@@ -16,6 +17,7 @@ const RUN_TONES = {
 };
 const ORDINARY_RESULTS = ["waiting", "open", "watered", "stopped"];
 const MAX_LISTED_VALVE_COUNT = 30;
+const NO_PROGRAM_NOTE = " A pump inherits no programs or codecs from another pump or disk.";
 
 /** @param {Program} program */
 function describeProgram({ start, time_zone, days, steps, next_start_local }) {
@@ -63,9 +65,28 @@ function renderPreview(run) {
   });
 }
 
+/** The station may have executed the request, or may still do so. */
+class UnknownOutcomeError extends Error {}
+
+/**
+ * @param {string} path
+ * @param {{name: string}} parameters
+ * @param {string} effect Such as "paused".
+ */
+async function postProgramChange(path, parameters, effect) {
+  try {
+    return await postJson(path, parameters);
+  } catch (error) {
+    if (isRefusal(error)) throw error;
+    throw new UnknownOutcomeError(
+      `“${parameters.name}” may or may not have been ${effect}: ${formatError(error)}.`);
+  }
+}
+
 export class ProgramDialog {
   constructor() {
     this.dialog = getElement("program-dialog", HTMLDialogElement);
+    this.staleMarker = new StaleMarker(this.dialog);
     this.form = new ProgramForm((program) => this.runRequest(() => this.saveProgram(program)));
     /** @type {Program[]} */
     this.programs = [];
@@ -74,6 +95,7 @@ export class ProgramDialog {
     this.renderedRequestIndex = 0;
     addClickListener("show-program-dialog", () => {
       this.dialog.showModal();
+      this.staleMarker.markLoading();
       this.loadPrograms();
     });
     addClickListener("hide-program-dialog", () => this.dialog.close());
@@ -95,19 +117,31 @@ export class ProgramDialog {
   async loadPrograms() {
     const requestIndex = ++this.requestCount;
     try {
-      const [{ programs, host_time_zone }, { runs }, usage] = await Promise.all([
+      const [listing, { runs }, usage] = await Promise.all([
         fetchJson("programs"), fetchJson("programs/runs"),
         fetchJson("open-valves").catch(() => null)]);
       if (requestIndex < this.renderedRequestIndex) return;
+      const { programs, unreadable_programs: unreadable, host_time_zone } = listing;
       Object.assign(this,
         { programs, hostTimeZone: host_time_zone, renderedRequestIndex: requestIndex });
       setTextById("program-summary", `${formatCount(programs.length, "program")} on this pump.` +
-        (usage ? describeUsage(usage) : ""));
+        (unreadable.length > 0 ? ` It cannot read or run ${unreadable.length} more.` : "") +
+        (usage ? describeUsage(usage) : "") + (programs.length > 0 ? "" : NO_PROGRAM_NOTE));
+      this.closeFormOfDeletedProgram();
+      this.staleMarker.recordUpdate();
       this.renderPrograms();
       renderRuns(runs);
     } catch (error) {
-      setTextById("program-summary", `No live data: ${formatError(error)}.`);
+      if (requestIndex > this.renderedRequestIndex) this.staleMarker.recordError(error);
     }
+  }
+
+  /** Its Save would create the program again. */
+  closeFormOfDeletedProgram() {
+    const editedName = this.form.getEditedName();
+    if (!editedName || this.programs.some(({ name }) => name === editedName)) return;
+    this.form.hideForm();
+    setTextById("program-error", `“${editedName}” no longer exists, so its form was closed.`);
   }
 
   renderPrograms() {
@@ -117,16 +151,19 @@ export class ProgramDialog {
         async () => renderPreview(
           (await fetchJson(`programs/preview?name=${encodeURIComponent(name)}`)).next_run),
         async () => this.form.showForm(program),
-        () => postJson(paused ? "programs/resume" : "programs/pause", { name }),
+        // With one button for both, the second click of a double click would undo the first.
+        () => postProgramChange("programs/pause", { name }, "paused"),
+        () => postProgramChange("programs/resume", { name }, "resumed"),
         async () => {
           if (!confirm(`Delete the program “${name}”?`)) return;
-          await postJson("programs/delete", { name });
+          if (this.form.getEditedName() === name) this.form.hideForm();
+          await postProgramChange("programs/delete", { name }, "deleted");
           renderPreview();
         },
       ];
       setText(title, name);
       setText(text, describeProgram(program));
-      setText(buttons[2], paused ? "Resume" : "Pause");
+      buttons[3].toggleAttribute("disabled", !paused);
       buttons.forEach((button, index) =>
         Object.assign(button, { onclick: () => this.runRequest(actions[index]) }));
     });
@@ -134,11 +171,11 @@ export class ProgramDialog {
 
   /** @param {import("./types").ProgramDefinition} definition */
   async saveProgram(definition) {
-    const isNew = !getElement("program-name", HTMLInputElement).readOnly;
+    const isNew = !this.form.getEditedName();
     if (isNew && this.programs.some(({ name }) => name === definition.name)) {
       throw new Error("a program has that name; edit it, or choose another name");
     }
-    renderPreview((await postJson("programs", definition)).next_run);
+    renderPreview((await postProgramChange("programs", definition, "saved")).next_run);
     this.form.hideForm();
   }
 
@@ -148,7 +185,8 @@ export class ProgramDialog {
     try {
       await sendRequest();
     } catch (error) {
-      setTextById("program-error", `Failed: ${formatError(error)}.`);
+      setTextById("program-error",
+        error instanceof UnknownOutcomeError ? error.message : `Failed: ${formatError(error)}.`);
     }
     await this.loadPrograms();
   }

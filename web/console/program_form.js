@@ -47,6 +47,11 @@ export class ProgramForm {
     getInput(name ? "start" : "name").focus();
   }
 
+  /** Returns the name of the stored program that the form shows, or else an empty string. */
+  getEditedName() {
+    return !this.form.hidden && getInput("name").readOnly ? getInput("name").value : "";
+  }
+
   hideForm() {
     this.form.hidden = true;
   }

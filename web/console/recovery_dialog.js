@@ -4,15 +4,19 @@ import { getElement } from "../shared/elements.js";
 import { fetchRecovery } from "./api.js";
 import { addClickListener, renderItems, setText, setTextById } from "./dom.js";
 import { createMatcher } from "./filters.js";
-import { formatCount, formatError, formatName, formatPeriod, formatTime } from "./format.js";
+import { formatCount, formatName, formatPeriod, formatTime } from "./format.js";
+import { StaleMarker } from "./staleness.js";
 
 const MAX_ROW_COUNT = 100;
+const REFRESH_INTERVAL_MS = 3000;
 
 const dialog = getElement("recovery-dialog", HTMLDialogElement);
 const search = getElement("recovery-search", HTMLInputElement);
+const staleMarker = new StaleMarker(dialog);
 
 /** @type {import("./types").RecoverySite[]} */
 let sites = [];
+let nextRefreshMs = 0;
 
 /** @param {import("./types").MessagePeriod | null} period */
 function describePeriod(period) {
@@ -58,20 +62,29 @@ function renderSites() {
     rows.length < matches.length ? `The first ${rows.length} of ${total}.` : `${total}.`);
 }
 
-export async function showRecoveryDialog() {
-  sites = [];
-  renderSites();
-  setTextById("recovery-count", "");
-  setTextById("recovery-summary", "Loading…", "neutral");
-  dialog.showModal();
+async function loadRecovery() {
+  nextRefreshMs = Infinity;
   try {
     const recovery = await fetchRecovery();
     sites = recovery ? recovery.sites : [];
     setTextById("recovery-summary", describeRecovery(recovery), "warning");
+    setTextById("recovery-message", recovery ? recovery.message : "");
+    staleMarker.recordUpdate();
     renderSites();
   } catch (error) {
-    setTextById("recovery-summary", `Cannot load the details: ${formatError(error)}.`, "critical");
+    staleMarker.recordError(error);
   }
+  nextRefreshMs = performance.now() + REFRESH_INTERVAL_MS;
+}
+
+export function refreshRecoveryDialog() {
+  if (dialog.open && performance.now() >= nextRefreshMs) loadRecovery();
+}
+
+export function showRecoveryDialog() {
+  dialog.showModal();
+  staleMarker.markLoading();
+  loadRecovery();
 }
 
 export function initializeRecoveryDialog() {

@@ -223,6 +223,7 @@ export interface RecoverySite {
 export interface Recovery {
   kind: "empty" | "restored";
   detected_us: number;
+  message: string;
   next_step: string;
   sites: RecoverySite[];
 }

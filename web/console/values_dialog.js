@@ -6,7 +6,8 @@ import {
   addClickListener, addItemClickListener, renderItems, setText, setTextById,
 } from "./dom.js";
 import { createMatcher } from "./filters.js";
-import { formatAge, formatCount, formatError, formatName, formatReading } from "./format.js";
+import { formatAge, formatCount, formatName, formatReading } from "./format.js";
+import { StaleMarker } from "./staleness.js";
 
 const MAX_ROW_COUNT = 200;
 const REFRESH_INTERVAL_MS = 15000;
@@ -15,6 +16,7 @@ export class ValuesDialog {
   /** @param {(id: number) => void} showChart */
   constructor(showChart) {
     this.dialog = getElement("values-dialog", HTMLDialogElement);
+    this.staleMarker = new StaleMarker(this.dialog);
     this.search = getElement("values-search", HTMLInputElement);
     /** @type {import("./types").Reading[]} */
     this.readings = [];
@@ -22,6 +24,7 @@ export class ValuesDialog {
     this.nextRefreshMs = 0;
     addClickListener("show-values-dialog", () => {
       this.dialog.showModal();
+      this.staleMarker.markLoading();
       this.loadReadings();
     });
     addClickListener("hide-values-dialog", () => this.dialog.close());
@@ -39,9 +42,10 @@ export class ValuesDialog {
     this.nextRefreshMs = performance.now() + REFRESH_INTERVAL_MS;
     try {
       this.readings = (await fetchJson("latest")).readings;
+      this.staleMarker.recordUpdate();
       this.renderReadings();
     } catch (error) {
-      setTextById("values-count", `No live data: ${formatError(error)}.`);
+      this.staleMarker.recordError(error);
     }
   }
 

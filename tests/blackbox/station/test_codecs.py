@@ -118,3 +118,17 @@ def test_chart_shows_values_watering_and_gaps(browser, station, run_on_node, wid
     assert "expected 2" in "".join(browser.get_texts("#readings"))
     browser.click_element("#show-chart-dialog")
     browser.wait_for_text("#chart-heading", "Long Acre")
+
+
+def test_chart_shows_long_value_labels_whole(browser, station):
+    write_codecs(station, {"size": 4, "fields": [{"name": "litres", "offset": 0, "type": "u32be"}]})
+    station.deliver_readings(*(value.to_bytes(4, "big") for value in (200_000_100, 200_000_300)))
+    browser.emulate_phone(320, 800)
+    open_console(browser, station)
+    browser.click_element("#show-values-dialog")
+    browser.click_element("#values button")
+    browser.wait_for_text("#chart-summary", "2 readings")
+    left_edges = browser.driver.execute_script(
+        """return Object.fromEntries([...document.querySelectorAll("#chart text")]
+             .map((label) => [label.textContent, label.getBBox().x]));""")
+    assert "200000300" in left_edges and min(left_edges.values()) >= 0

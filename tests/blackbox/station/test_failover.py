@@ -101,6 +101,20 @@ def fail_over(local_mesh, station, run_on_node):
     wait_until(lambda: station.get_reading_texts("standby=true"), FAILOVER_LIMIT_S)
 
 
+def test_console_closes_a_block_at_a_standby(browser, station, local_mesh, run_on_node):
+    station.update_site(RELAY, block="North")
+    fail_over(local_mesh, station, run_on_node)
+    browser.driver.get(f"{station.url}/#token={station.token}")
+    browser.click_element("#show-block-dialog")
+    browser.wait_for_text("#blocks", "North")
+    browser.click_element("#open-block")
+    browser.wait_for_text("#block-remaining", "a standby cannot open a valve")
+    browser.click_element("#close-block")
+    browser.wait_for_text("#block-summary", "Close North: 1 of 1 valve confirmed")
+    assert browser.get_texts("#block-remaining") == []
+    assert not console_page.is_valve_open(local_mesh)
+
+
 def test_close_at_a_standby_outlasts_the_failover_and_stops_a_program(
     station, local_mesh, run_on_node
 ):
