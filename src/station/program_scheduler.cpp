@@ -137,7 +137,8 @@ void ProgramScheduler::advance_missed_runs(ProgramStore& store, SteadyTime deadl
 }
 
 void ProgramScheduler::update_timetable(ProgramStore& store, const StoredProgram& stored) {
-  if (!stored.error.empty()) return;
+  // This thread also closes the valves of a paused program, so it waits for no site list here.
+  if (!stored.error.empty() || !sites_.try_get_snapshot()) return;
   // An outage of the node has an alarm of its own, and leaves the stored timetable as it is.
   update_planner(kTimetableUpdateInterval);
   const Program& program = stored.program;
