@@ -205,6 +205,7 @@ TRAFFIC_CASES = [
     Case("depot", (figures.ADOPTION.with_target(15), figures.READING_LATENCY)),
     Case("cold_start_13333", (figures.READING_LATENCY.with_target(5),)),
     Case("pump_failure", (figures.SLOWEST_READING.with_target(120), figures.ADOPTION)),
+    Case("synchronized_failover", (figures.SLOWEST_READING.with_target(120),)),
     Case(
         "update_40000",
         (

@@ -198,6 +198,25 @@ TEST_F(FailoverTest, BacklogOnALongRouteStartsSlowlyAndThenUsesAnIdlePath) {
   EXPECT_EQ(controller.acknowledged.size(), 50U);
 }
 
+TEST_F(FailoverTest, QueueingStandbyGetsTheUsualReadingsNoFasterThanTheyAreRead) {
+  path.unreachable_ids = {kPumpId};
+  path.settings.latency = 8s;
+  send_readings(10);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 8));
+  path.settings.latency = 50ms;
+  send_readings(2);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 12));
+}
+
+TEST_F(FailoverTest, UsualRoundTripOfALongRouteDoesNotDelayTheFailover) {
+  path.settings = {.route_cost = 55, .latency = 7s, .receipt_delay = 4s};
+  send_readings(3);
+  path.silent_ids = {kPumpId};
+  controller.send_messages(1);
+  run_for(68s);
+  EXPECT_NE(get_standby_id(), kNoNode);
+}
+
 TEST_F(FailoverTest, LateAnswerOfAReachableOwnerStartsNoHandshakeWithAStandby) {
   path.history.clear();
   path.settings.latency = 14s;

@@ -8,8 +8,10 @@ namespace {
 
 /// Longer than a pump's restart, and than the mesh needs for a path around a fault or an insider.
 constexpr Duration kFailoverTimeout = 45s;
-/// An overloaded pump answers within this many of its recent round trips.
-constexpr int kSilentRoundTripCount = 6;
+/// A distant pump answers within this many of its recent round trips, despite a lost segment.
+constexpr int kSilentRoundTripCount = 2;
+/// An overloaded one answers within this many of its queueing delays.
+constexpr int kSilentQueueingDelayCount = 6;
 /// After a cold start or an outage of all pumps, every controller has a handshake or a backlog.
 constexpr Duration kRecoveryAllowance = 40s;
 /// A shorter loss of all standbys only pauses the silence.
@@ -80,7 +82,8 @@ Instant FailoverDetector::get_expectation_time() const {
   // A recovering owner is probably just busy with the handshakes and backlogs of its controllers.
   if (!silent_since_ || timeout_at_ == kNever || is_recovering_) return kNever;
   // Congestion explains a silence of some round trips, but no lost route.
-  return *silent_since_ + (timeout_at_ - *silent_since_) * (has_route_ ? 2 : 1) / 3;
+  const Duration timeout = timeout_at_ - *silent_since_;
+  return *silent_since_ + (has_route_ ? timeout * 2 / 3 : timeout / 3);
 }
 
 bool FailoverDetector::is_standby_reachable() const {
@@ -104,19 +107,22 @@ void FailoverDetector::track_standbys() {
 
 Instant FailoverDetector::compute_timeout(const OwnerState& owner) const {
   if (!silent_since_ || standbys_lost_at_) return kNever;
-  // The pump and the relays hold receipts on an idle path too.
-  const Duration round_trip = owner.round_trip - 2 * context_.network.get_receipt_delay();
-  const Duration answer_timeout =
-      is_recovering_ ? kFailoverTimeout + kRecoveryAllowance : kSilentRoundTripCount * round_trip;
-  Instant timeout_at = *silent_since_ + std::max(kFailoverTimeout, answer_timeout);
-  if (owner.unreachable_since) {
-    timeout_at = std::min(timeout_at, std::max(*silent_since_ + kFailoverTimeout,
-                                               *owner.unreachable_since + kMinRouteLoss));
-  }
-  const Duration spread =
-      std::max(context_.estimate_loaded_round_trip(standbys_[0]), kMinFailoverSpread);
   // The public key is uniformly distributed.
-  return timeout_at + spread * context_.identity.certificate.public_key[0] / 256;
+  const Duration spread =
+      std::max(context_.estimate_loaded_round_trip(standbys_[0]), kMinFailoverSpread) *
+      context_.identity.certificate.public_key[0] / 256;
+  const Instant earliest = *silent_since_ + kFailoverTimeout + spread;
+  const Network& network = context_.network;
+  // The pump and the relays hold receipts on an idle path too.
+  const Duration queueing_delay =
+      owner.round_trip -
+      2 * (network.get_receipt_delay() + network.estimate_round_trip(context_.pump_id));
+  const Instant answered_by =
+      is_recovering_ ? earliest + kRecoveryAllowance
+                     : *silent_since_ + std::max(kSilentRoundTripCount * owner.round_trip,
+                                                 kSilentQueueingDelayCount * queueing_delay);
+  if (!owner.unreachable_since) return std::max(earliest, answered_by);
+  return std::max(earliest, std::min(answered_by, *owner.unreachable_since + kMinRouteLoss));
 }
 
 }  // namespace fieldmesh

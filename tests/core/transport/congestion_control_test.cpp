@@ -243,6 +243,21 @@ TEST_F(DemandMeterTest, GuestsYieldToLateControllersOfThePumpAndAreNotItsDemand)
   EXPECT_EQ(environment.path.count_segments(SegmentType::kPacingRequest), 1U);
 }
 
+TEST_F(DemandMeterTest, ManyGuestsGetAnIntervalWhileAFewOwnReadingsAreLate) {
+  is_pacing_requested = false;
+  measure_workload({.sender_count = 1000, .interval_s = 30, .age = 1min, .is_guest = true});
+  const auto measure_interval = [this](std::uint32_t late_count) {
+    for (std::uint32_t index = 0; index < 100; ++index)
+      meter.record_reading(NodeId{2000 + index}, 0s, index < late_count ? 5s : 1s);
+    environment.now += 15s;
+    EXPECT_FALSE(meter.get_feedback(/*is_guest=*/true).is_overloaded);
+    return meter.get_feedback(/*is_guest=*/true).interval;
+  };
+  EXPECT_EQ(measure_interval(3), 0s);
+  EXPECT_EQ(measure_interval(4), 32s);
+  EXPECT_EQ(measure_interval(0), 16s);
+}
+
 TEST_F(DemandMeterTest, BacklogAndSilentControllersAreNotDemand) {
   EXPECT_FALSE(measure_workload({3333, 30, false, 10min}).is_overloaded);
   EXPECT_FALSE(measure_workload({3, 1, false, 10min}).is_overloaded);
