@@ -108,11 +108,12 @@ void DemandMeter::update_feedback() {
   if (is_delayed_) guests_.record_pacing_request(now);
   if (now >= request_at_ && is_delayed_ && own_load <= 1) request_pacing();
   const seconds own_interval = compute_pacing_interval(own_, own_load);
-  own_.feedback = {own_interval > 0s, own_interval > 0s ? own_interval : compute_spread()};
+  own_.feedback = {own_interval > 0s, own_interval > 0s ? own_interval : compute_spread(own_)};
   const seconds guest_interval = compute_pacing_interval(guests_, own_load + compute_load(guests_));
   if (own_.are_readings_older_than(kRequestAge, now, kQueuedShareDivisor)) queued_at_ = now;
-  guests_.feedback = {guest_interval > 0s,
-                      guest_interval > 0s ? guest_interval : compute_guest_interval()};
+  guests_.feedback = {guest_interval > 0s, guest_interval > 0s ? guest_interval
+                                                               : std::max(compute_guest_interval(),
+                                                                          compute_spread(guests_))};
 }
 
 double DemandMeter::compute_load(const Group& group) const {
@@ -154,11 +155,11 @@ seconds DemandMeter::compute_guest_interval() const {
       std::exp2((*queued_at_ - clock_.get_time()) / kPacingHalfLife) * interval);
 }
 
-seconds DemandMeter::compute_spread() const {
+seconds DemandMeter::compute_spread(const Group& group) const {
   if (!network_.is_low_power()) return {};
   // While a burst arrives, the previous one is the only complete one.
   std::map<seconds, std::int64_t> reading_counts;
-  for (const auto& [id, sender] : own_.senders) {
+  for (const auto& [id, sender] : group.senders) {
     ++reading_counts[sender.sent_at];
     if (sender.mean_interval > kBurstTime)
       ++reading_counts[sender.sent_at - std::chrono::round<seconds>(sender.mean_interval)];

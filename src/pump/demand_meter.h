@@ -58,7 +58,7 @@ class DemandMeter {
   /// Zero if `group` needs no pacing at the demand `load`.
   std::chrono::seconds compute_pacing_interval(const Group& group, double load) const;
   std::chrono::seconds compute_guest_interval() const;
-  std::chrono::seconds compute_spread() const;
+  std::chrono::seconds compute_spread(const Group& group) const;
 
   Clock& clock_;
   Network& network_;

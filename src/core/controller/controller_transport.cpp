@@ -158,6 +158,7 @@ tl::expected<MessageId, SendError> ControllerTransport::send_message(NodeId dest
                                                                      ByteView payload) {
   return context_.check_message(destination, payload).and_then([&] {
     sender_.record_offer();
+    former_pumps_.record_offer();
     return outbox_.append_message(MessageKind::kApplication, payload);
   });
 }

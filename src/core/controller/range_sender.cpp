@@ -14,12 +14,12 @@ constexpr Duration kUnorderedTimeSlice = 10s;
 /// delay. That bounds the queues for any number of controllers, and makes the controllers take
 /// turns.
 constexpr int kStandbyPacingFactor = 4;
-/// Up to kMaxDeferredMessageCount messages wait this long each. At the usual reading interval, a
-/// controller then sends no faster than it reads, and the oldest message of any goes first.
-constexpr Duration kMaxStandbyInterval = 45s;
-constexpr std::size_t kMaxDeferredMessageCount = 2;
-/// Two thirds of the usual reading interval, so a longer backlog shrinks.
-constexpr Duration kMaxBacklogInterval = 20s;
+/// The interval is at most this, divided by the messages that waited at the last send. At the usual
+/// reading interval, a congested path then gets each reading when it is 60 to 75 s old.
+constexpr Duration kMaxStandbyBacklogTime = 90s;
+/// The range of that limit. The minimum is below the reading interval, so a long backlog shrinks.
+constexpr Duration kMinStandbyIntervalLimit = 20s;
+constexpr Duration kMaxStandbyIntervalLimit = 45s;
 /// The queues form only after the first answers. So the interval starts at this many loaded round
 /// trips, and halves with each message.
 constexpr int kStandbyStartFactor = 4;
@@ -179,6 +179,7 @@ void RangeSender::send_next_segment() {
   }
   if (!send_message(get_sent_count(), SegmentPriority::kNormal)) return;
   message_sent_at_ = context_.clock.get_time();
+  waiting_count_ = static_cast<std::uint16_t>(get_backlog_count() - get_sent_count());
   if (sent_message_count_ < kMaxStandbyStartCount) ++sent_message_count_;
   if (is_range_open_) return window_.record_send();
   ++early_count_;
@@ -198,9 +199,8 @@ Instant RangeSender::get_send_time() const {
 }
 
 Duration RangeSender::compute_standby_interval() const {
-  const Duration limit = get_backlog_count() - get_sent_count() > kMaxDeferredMessageCount
-                             ? kMaxBacklogInterval
-                             : kMaxStandbyInterval;
+  const Duration limit = std::clamp(kMaxStandbyBacklogTime / std::max<int>(waiting_count_, 1),
+                                    kMinStandbyIntervalLimit, kMaxStandbyIntervalLimit);
   // Only an answer shows what the other controllers of the dead pump have done to the path.
   if (get_sent_count() > 0 && !is_range_open_) return limit;
   const Duration start_interval =

@@ -122,6 +122,8 @@ class RangeSender {
   std::uint32_t page_counter_ = 0;
   std::uint32_t answer_count_ = 0;
   std::uint16_t highest_echo_ = 0;
+  /// The unsent messages at `message_sent_at_`, including the one that was sent then.
+  std::uint16_t waiting_count_ = 0;
   bool is_range_open_ = false;
   bool is_reconciled_ = false;
   bool page_accepts_receipt_ = false;

@@ -35,6 +35,10 @@ class SecondarySession final : private ControlSource {
   void record_exchange(NodeId pump_id, BootTag tag);
   /// `pump_id` may lack some of its messages.
   void schedule_exchange(NodeId pump_id);
+  /// The client is about to add a message to the outbox.
+  void record_offer() {
+    if (is_on_standby()) ranges_.record_offer();
+  }
   /// Takes effect in run_timers().
   void set_failover(bool is_failover) { is_failover_ = is_failover; }
   void set_failover_expected(bool is_expected) { is_failover_expected_ = is_expected; }

@@ -139,7 +139,7 @@ struct DemandFeedback {
 
   /// If set, each sends at most kPacedMessageCount messages per `interval`. Otherwise, they spread
   /// the readings that they offer at the same instant over `interval`, which is usually zero. A
-  /// standby's guests instead send one message per `interval`, unless their backlog is long.
+  /// standby's guests also send only one message per `interval`, unless their backlog is long.
   bool is_overloaded = false;
   std::chrono::seconds interval{};
 };

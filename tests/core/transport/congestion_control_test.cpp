@@ -258,6 +258,14 @@ TEST_F(DemandMeterTest, ManyGuestsGetAnIntervalWhileAFewOwnReadingsAreLate) {
   EXPECT_EQ(measure_interval(0), 16s);
 }
 
+TEST_F(DemandMeterTest, SynchronizedGuestsAreSpreadApartFromThePumpsOwnControllers) {
+  EXPECT_EQ(measure_workload(
+                {.sender_count = 3000, .interval_s = 30, .is_synchronized = true, .is_guest = true})
+                .interval,
+            0s);
+  EXPECT_EQ(meter.get_feedback(/*is_guest=*/true).interval, 18s);
+}
+
 TEST_F(DemandMeterTest, BacklogAndSilentControllersAreNotDemand) {
   EXPECT_FALSE(measure_workload({3333, 30, false, 10min}).is_overloaded);
   EXPECT_FALSE(measure_workload({3, 1, false, 10min}).is_overloaded);
