@@ -152,7 +152,7 @@ void KeyDisseminator::send_statuses(bool is_last_repair) {
     if ((!silent.contains(index) && neighbor.shown_key_id == key_id) || !neighbor.is_alive())
       continue;
     // The common neighbours that have the key draw too, and across a bridge there are none.
-    NeighborSet common = links_.neighbors.find_matching(neighbor.live_neighbors);
+    NeighborSet common = links_.neighbors.find_common(neighbor);
     if (is_last_repair) common = common - silent;
     const bool is_at_risk =
         common.empty() ||
@@ -161,6 +161,8 @@ void KeyDisseminator::send_statuses(bool is_last_repair) {
     if ((!is_last_repair && !is_at_risk) ||
         environment_.draw_index(1 + common.size()) >= kStatusRedundancy)
       continue;
+    // A status takes many attempts on such a link, and the common neighbours have better ones.
+    if (neighbor.quality.get_signal() < kGoodSnrDb && !is_at_risk) continue;
     // A strobe for its sample reaches it in either case.
     if (possibly_asleep.contains(index)) neighbor.awake_until = {};
     monitor_.schedule_status(index);

@@ -30,8 +30,8 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   sender.quality.set_signal(std::min(snr_db, status->snr_db));
   sender.session.boot_id = status->boot_id;
   sender.session.beacon_counter = status->beacon_counter;
-  links_.restart_watch.handle_radius(status->restart_radius, status->restart_age_s,
-                                     environment_.get_time());
+  links_.restart_watch.handle_status(index, status->restart_radius, status->restart_age_s,
+                                     links_.neighbors.has_many_links(), environment_.get_time());
   const bool is_ready = receive_key(sender, *status);
 
   // The source of a catch-up learns that it is over.

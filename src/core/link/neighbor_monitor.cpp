@@ -181,6 +181,23 @@ void NeighborMonitor::schedule_query(NeighborIndex index, Duration delay) {
   schedule_.schedule_first(index, deadline);
 }
 
+Instant NeighborMonitor::verify_link(NeighborIndex index) {
+  // All the nodes that last heard the same beacon of the neighbour would aim at one sample.
+  if (phases_[index] != Phase::kQuery)
+    schedule_query(index, environment_.draw_delay({}, 2 * environment_.get_reply_timeout()));
+  return phase_started_at_[index];
+}
+
+void NeighborMonitor::announce_restart(NeighborIndex index) {
+  if (!links_.restart_watch.try_warn_neighbor(index) || phases_[index] == Phase::kQuery) return;
+  // A status from the neighbour within the delay replaces the query.
+  const Duration delay = links_.neighbors.has_many_links()
+                             ? environment_.draw_delay({}, RestartWatch::kMaxQueryDelay)
+                             : Duration{};
+  schedule_query(index, delay);
+  phase_started_at_[index] += delay;
+}
+
 void NeighborMonitor::schedule_status(NeighborIndex index) {
   raise_phase(index, Phase::kNotify, environment_.get_time());
   schedule_.lower_deadline(index, environment_.get_time());

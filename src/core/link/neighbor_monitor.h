@@ -73,10 +73,9 @@ class NeighborMonitor final : public FrameSource {
   /// Sends statuses to the neighbour until it answers or is declared silent.
   void schedule_query(NeighborIndex index, Duration delay = {});
   /// Queries the neighbour, unless that is under way. Returns when the queries began.
-  Instant verify_link(NeighborIndex index) {
-    raise_phase(index, Phase::kQuery, environment_.get_time());
-    return phase_started_at_[index];
-  }
+  Instant verify_link(NeighborIndex index);
+  /// Passes the RestartWatch's announcement to a next hop with a query, unless it has had it.
+  void announce_restart(NeighborIndex index);
   /// Sends one status, with link-level retries only.
   void schedule_status(NeighborIndex index);
 

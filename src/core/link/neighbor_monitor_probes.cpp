@@ -170,7 +170,7 @@ void NeighborMonitor::probe_lost_bridge(Instant now) {
   for (const NeighborIndex index : lost) {
     const Neighbor& neighbor = links_.neighbors[index];
     if (neighbor.quality.get_signal() >= kMinSnrDb &&
-        (links_.neighbors.find_matching(neighbor.live_neighbors) - lost).empty()) {
+        (links_.neighbors.find_common(neighbor) - lost).empty()) {
       bridges.insert(index);
     }
   }

@@ -44,6 +44,16 @@ NeighborSet NeighborTable::find_matching(const NeighborFilter& filter) const {
   return matching;
 }
 
+NeighborSet NeighborTable::find_common(const Neighbor& neighbor) const {
+  NeighborSet common = find_matching(neighbor.live_neighbors);
+  if (neighbor.live_neighbors.estimate_size() > 0) return common;
+  for (const NeighborIndex index : sessions_) {
+    if (neighbors_[index].is_alive() && neighbors_[index].live_neighbors.contains(neighbor.id))
+      common.insert(index);
+  }
+  return common;
+}
+
 std::size_t NeighborTable::count_working() const {
   std::size_t count = 0;
   for (const NeighborIndex index : sessions_) {

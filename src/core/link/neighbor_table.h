@@ -110,10 +110,14 @@ class NeighborTable {
   std::size_t count_current_sessions() const { return get_current_sessions().size(); }
   /// Counts the neighbours that are alive and have answered one of the last few transmissions.
   std::size_t count_working() const;
+  bool has_many_links() const { return count_working() >= kSufficientSessionCount * 3 / 4; }
   /// Returns the neighbours that are alive.
   NeighborFilter build_filter() const { return build_filter(sessions_); }
   /// Returns the neighbours that are alive and match `filter`.
   NeighborSet find_matching(const NeighborFilter& filter) const;
+  /// Returns the live neighbours that `neighbor` lists. If none of its beacons has arrived, as on
+  /// a weak link, it returns those that list `neighbor`.
+  NeighborSet find_common(const Neighbor& neighbor) const;
 
   /// Returns the least recently used entry that has no session; there always is one.
   Neighbor& find_replaceable();

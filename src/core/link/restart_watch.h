@@ -9,12 +9,16 @@
 #include <utility>
 
 #include "core/base/time.h"
+#include "core/link/neighbor_set.h"
 
 namespace fieldmesh {
 
 class RestartWatch {
  public:
   static constexpr std::uint8_t kMaxRadius = 15;
+  /// A node with many links spreads its queries over this time. A cycle through such nodes has few
+  /// hops, so it still ends in time.
+  static constexpr Duration kMaxQueryDelay = 3s;
 
   /// The radius for this node's statuses.
   std::uint8_t get_radius(Instant now) const { return now < announced_until_ ? radius_ : 0; }
@@ -26,16 +30,31 @@ class RestartWatch {
   /// Returns true once for each radius that the next hops must get.
   bool take_announcement() { return std::exchange(is_announcement_due_, false); }
 
-  void handle_radius(std::uint8_t radius, std::uint8_t age_s, Instant now) {
-    if (radius == 0) return;
-    active_until_ = now + kWatchTime;
-    if (radius == 1 || (radius <= radius_ + 1 && now < announced_until_ + kHoldTime)) return;
-    radius_ = static_cast<std::uint8_t>(radius - 1);
-    announced_until_ = now + kRelayTime;
-    // Without `age_s`, each of the 15 hops could repeat the announcement for another kBootTime.
-    restarted_at_ = std::max(restarted_at_, now - age_s * 1s);
-    repeated_until_ = restarted_at_ + kBootTime;
-    is_announcement_due_ = true;
+  /// Returns true the first time for each neighbour and announcement, unless that neighbour has
+  /// exchanged a status with this node since.
+  bool try_warn_neighbor(NeighborIndex index) {
+    const bool is_new = !warned_.contains(index);
+    warned_.insert(index);
+    return is_new;
+  }
+
+  /// `radius` and `age_s` are from a status of `sender`. A node that `has_many_links` shortens the
+  /// radius by kDenseStep instead of 1.
+  void handle_status(NeighborIndex sender, std::uint8_t radius, std::uint8_t age_s,
+                     bool has_many_links, Instant now) {
+    if (radius > 0) active_until_ = now + kWatchTime;
+    const int relayed_radius = std::max(radius - (has_many_links ? kDenseStep : 1), 1);
+    if (radius > 1 && (relayed_radius > radius_ || now >= announced_until_ + kHoldTime)) {
+      radius_ = static_cast<std::uint8_t>(relayed_radius);
+      announced_until_ = now + kRelayTime;
+      // Without `age_s`, each of the 15 hops could repeat the announcement for another kBootTime.
+      restarted_at_ = std::max(restarted_at_, now - age_s * 1s);
+      repeated_until_ = restarted_at_ + kBootTime;
+      is_announcement_due_ = true;
+      warned_.clear();
+    }
+    // The status is a query, whose answer will have the radius, or it answers one that had it.
+    if (now < announced_until_) warned_.insert(sender);
   }
   /// Returns true if a next hop that is selected at `now` must be queried, because it has missed
   /// the last announcement and can complete a cycle. Statuses then carry the radius again.
@@ -48,8 +67,11 @@ class RestartWatch {
  private:
   /// A cycle that forms later than this after the boot is ended in time by a missed beacon.
   static constexpr Duration kBootTime = 30s;
-  /// Covers the retries of a query.
-  static constexpr Duration kRelayTime = 4s;
+  /// Routes are nearly straight where nodes have many links, so a cycle there has at most 5 nodes.
+  /// The whole radius would reach thousands of nodes.
+  static constexpr int kDenseStep = 5;
+  /// Covers the delay and the retries of a query.
+  static constexpr Duration kRelayTime = kMaxQueryDelay + 4s;
   /// Bounds what a reboot loop or an insider causes.
   static constexpr Duration kHoldTime = 15s;
   static constexpr Duration kWatchTime = kBootTime + kHoldTime + 30s;
@@ -59,6 +81,7 @@ class RestartWatch {
   Instant repeated_until_{};
   Instant restarted_at_{};
   Instant active_until_{kWatchTime};
+  NeighborSet warned_;
   std::uint8_t radius_ = kMaxRadius;
   bool is_announcement_due_ = false;
 };

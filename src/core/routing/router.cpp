@@ -299,7 +299,7 @@ void Router::update_route(Route& route) {
   if (route.is_reachable() && (!was_reachable || route.next_hop != previous_next_hop) &&
       environment_.is_low_power() &&
       links_.restart_watch.repeat_announcement(environment_.get_time())) {
-    monitor_.verify_link(route.next_hop);
+    monitor_.announce_restart(route.next_hop);
   }
 
   if (route.is_reachable() != was_reachable) {
@@ -392,7 +392,7 @@ void Router::verify_next_hops(Instant now, bool queries_all) {
   for (const Route& route : table_.get_routes()) {
     if (!route.is_reachable() || is_own(route)) continue;
     const NeighborIndex index = route.next_hop;
-    if (queries_all && environment_.is_low_power()) monitor_.verify_link(index);
+    if (queries_all && environment_.is_low_power()) monitor_.announce_restart(index);
     const Neighbor& neighbor = links_.neighbors[index];
     Instant deadline =
         neighbor.heard_at + contention_delay +

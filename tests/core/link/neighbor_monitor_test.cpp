@@ -194,6 +194,19 @@ TEST_F(NeighborMonitorTest, RequiredLinkIsProbedUntilTheNodeHasItsEpoch) {
   EXPECT_THAT(mesh.sent_frames, testing::IsEmpty());
 }
 
+TEST_F(NeighborMonitorTest, LostLinkIsNotProbedIfAnotherNeighborListsIt) {
+  Neighbor& other = device.links.neighbors.add_neighbor(NodeId{4}, {});
+  device.links.neighbors.start_session(other, {}, kTestSnrDb, device.get_time());
+  mesh.run_for(10ms);
+  monitor.handle_status(other, {.is_ready = true});
+  other.live_neighbors.insert(kPeerId);
+  monitor.report_evidence(peer, Evidence::kUnconfirmed);
+  monitor.handle_state_change();
+  monitor.report_evidence(other, Evidence::kBeacon);
+  mesh.run_for(20s);
+  EXPECT_EQ(count_frames(FrameType::kStatus), 0U);
+}
+
 TEST_F(NeighborMonitorTest, SilentBridgeIsProbedOnlyAfterAStateChange) {
   monitor.report_evidence(peer, Evidence::kUnconfirmed);
   mesh.run_for(20s);
