@@ -116,10 +116,11 @@ inline constexpr Duration kMinOutage = 2s;
 /// A rotation loses the packets that a revoked relay holds, and ends an insider's attacks. For this
 /// long after it, receipts are hardly held and controllers repeat an unanswered segment early.
 inline constexpr Duration kRotationRecoveryTime = 10s;
-/// Within that time, a pump can keep the relays towards another pump awake for this long.
-inline constexpr Duration kPathWakeTime = 1500ms;
-/// For this long after a state change, relays favour the summaries that complete the rotation.
-inline constexpr Duration kMaxResultTime = 20s;
+/// For this long after a state change, relays favour the packets between pumps that complete the
+/// rotation.
+inline constexpr Duration kMaxResultTime = 60s;
+/// Each of those keeps the relays on its path awake for this long.
+inline constexpr Duration kPathWakeTime = 3s;
 /// An order that revokes more nodes may break a reverse path more often than searches can bridge.
 /// Idle controllers then send a keepalive, spread over at least this time.
 inline constexpr std::uint32_t kMaxSearchedBreakCount = 3;

@@ -92,12 +92,14 @@ inline constexpr int kRepairSegmentCount = 6;
 /// Unacknowledged segments of urgent records, and of the others. A link's rate thus falls as its
 /// path gets longer or congested.
 inline constexpr std::size_t kLinkWindowSize = 24;
+/// A long path holds more: two for each unit of its route cost, up to this many.
+inline constexpr std::size_t kMaxLinkWindowSize = 96;
 /// How long a record may lag while others arrive, before another link is asked for it.
 inline constexpr Duration kMaxRecordLag = 30s;
-/// With at most this many pumps, an urgent record takes every link.
-inline constexpr std::size_t kMaxFloodingPumpCount = 16;
-/// A relay with a backlog no longer avoids a failing link, so urgent segments are this far apart.
-inline constexpr int kUrgentSegmentFrameTimes = 15;
+/// With at most this many pumps, each also sends its own urgent records straight to the others.
+inline constexpr std::size_t kMaxSmallFarmPumpCount = 16;
+/// Urgent segments are this far apart, or they would wait for each other at every hop.
+inline constexpr int kUrgentSegmentFrameTimes = 20;
 /// The routes change after a rotation, so a path is woken several times in each kPathWakeTime.
 inline constexpr Duration kPathWakeInterval = kPathWakeTime / 3;
 /// How long the direct link to an overdue pump is tried, and how long until the next attempt. Its

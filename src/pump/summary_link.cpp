@@ -8,9 +8,8 @@ namespace {
 /// Bounds the queue while the mesh takes no segment. Timeouts repeat what is dropped.
 constexpr std::size_t kMaxLinkQueueSize = 2 * kMaxPumpCount + 32;
 constexpr std::size_t kMaxPeerRecordCount = 2 * kMaxPumpCount * kRecordKinds.size();
-/// With shorter links, the paths of a flood would keep a large part of the mesh awake, for little
-/// gain.
-constexpr std::uint32_t kMinWokenRouteCost = 16;
+/// A record passes few links of a small farm, so waking shorter ones would gain little.
+constexpr std::uint32_t kMinSmallFarmWakeCost = 16;
 /// A link of this route cost has twice the weight of its hops.
 constexpr std::uint32_t kDoubleWeightRouteCost = 64;
 /// Each pump on a path checks the signature, and paces its link.
@@ -18,6 +17,10 @@ constexpr std::uint32_t kPumpWeight = 4;
 /// A reverse path has no alternate next hops, and its length is unknown. A direct link ends soon.
 constexpr std::uint32_t kLastResortWeight = 1024;
 constexpr Duration kMinOfferDelay = 100ms;
+/// Network::estimate_round_trip() is for a busy path whose relays sleep. Urgent segments are
+/// usually this many times as fast.
+constexpr int kUrgentSpeedup = 4;
+constexpr Duration kMinUrgentTransitTime = 200ms;
 
 bool can_append(FragmentList fragments, ByteView record) {
   if (record.size() > SummaryFragment::kMaxContentBytes) return false;
@@ -97,11 +100,16 @@ Duration SummaryLink::get_timeout(unsigned attempt_count) const {
          compute_backoff(kMinSummaryTimeout, attempt_count, kMaxSummaryTimeout);
 }
 
+Duration SummaryLink::multiply_frame_time(int count_per_pump) const {
+  return static_cast<int>(store_.introductions.size()) * count_per_pump *
+         context_.network.get_frame_time();
+}
+
 Duration SummaryLink::get_list_delay(bool is_urgent, bool is_acknowledgement) const {
   const int frame_times = is_urgent ? kUrgentListFrameTimesPerPump : kListFrameTimesPerPump;
-  const Duration delay = std::max({kMinVersionListDelay, estimate_round_trip() / 2,
-                                   static_cast<int>(store_.introductions.size()) * frame_times *
-                                       context_.network.get_frame_time()});
+  const Duration delay =
+      std::max({kMinVersionListDelay, estimate_round_trip() / (is_urgent ? kUrgentSpeedup : 2),
+                multiply_frame_time(frame_times)});
   return std::min(is_urgent || is_acknowledgement ? delay : kOfferDelayFactor * delay,
                   kLinkKeepaliveInterval);
 }
@@ -119,9 +127,17 @@ SummaryVersion SummaryLink::get_peer_version(RecordId id) const {
   return record != peer_records_.end() ? record->second.version : 0;
 }
 
-std::optional<Instant> SummaryLink::find_lag_start(RecordId id) const {
-  const auto record = peer_records_.find(id);
-  return record != peer_records_.end() ? record->second.lag_started_at : std::nullopt;
+Duration SummaryLink::get_transit_time(bool is_urgent) const {
+  return is_urgent ? kMinUrgentTransitTime + estimate_round_trip() / (2 * kUrgentSpeedup)
+                   : get_list_delay(is_urgent, /*is_acknowledgement=*/true) + get_timeout(0);
+}
+
+Instant SummaryLink::compute_loss_time(const Lag& lag) const {
+  const Duration max_queueing_time =
+      lag.is_urgent ? multiply_frame_time(kUrgentSegmentFrameTimes) / 2 : kMaxRecordLag;
+  // While other records arrive, it probably waits behind them.
+  return std::clamp(fragment_at_, lag.started_at, lag.started_at + max_queueing_time) +
+         get_transit_time(lag.is_urgent);
 }
 
 bool SummaryLink::is_subscribed(NodeId pump_id) const {
@@ -129,14 +145,8 @@ bool SummaryLink::is_subscribed(NodeId pump_id) const {
   return pump != peer_pumps_.end() && pump->second.is_subscribed;
 }
 
-bool SummaryLink::is_flooding() const {
-  return store_.introductions.size() <= kMaxFloodingPumpCount && get_role() == LinkRole::kRegular;
-}
-
 bool SummaryLink::is_pushed(RecordId id, const Offer& offer) const {
-  if (offer.is_requested || is_subscribed(id.pump_id) ||
-      (is_flooding() && store_.records.at(id).is_urgent))
-    return true;
+  if (offer.is_requested || is_subscribed(id.pump_id)) return true;
   // An offer and a subscription at each link would add two trips to a first record. So it follows
   // the subscriptions to the pump that it has come from.
   const auto subscription = store_.subscriptions.find(id.pump_id);
@@ -170,13 +180,17 @@ std::optional<LinkMessage> SummaryLink::open_message(ByteView segment) {
   if (std::exchange(peer_link_id_, message->link_id) != message->link_id) {
     peer_pumps_.clear();
     peer_records_.clear();
+    lags_.clear();
     restart_link();
   } else if (!was_active && is_active()) {
     restart_link();
   }
   if (std::holds_alternative<FragmentList>(message->body)) ++unacknowledged_segment_count_;
   if (list == nullptr) return message;
-  if (list->is_query) list_at_ = {};
+  if (list->is_query) {
+    list_at_ = {};
+    is_list_urgent_ |= was_active;
+  }
   for (const VersionEntry& entry : list->entries) handle_entry(entry);
   return message;
 }
@@ -196,8 +210,7 @@ SummaryLink::PeerRecord* SummaryLink::record_peer_version(RecordId id, SummaryVe
 }
 
 void SummaryLink::handle_entry(const VersionEntry& entry) {
-  PeerRecord* record = record_peer_version(entry.id, entry.version);
-  if (record == nullptr) return;
+  if (record_peer_version(entry.id, entry.version) == nullptr) return;
   const NodeId pump_id = entry.id.pump_id;
   std::vector<RecordId> listed_ids;
   for (const RecordKind kind : kRecordKinds) {
@@ -209,10 +222,11 @@ void SummaryLink::handle_entry(const VersionEntry& entry) {
   pump.is_subscribed = entry.is_subscribed;
   if (pump.distance || entry.version > 0) pump.distance = entry.distance;
   if (entry.is_overdue) {
-    schedule_entry(entry.id, get_list_delay(entry.is_urgent, /*is_acknowledgement=*/true));
-    if (entry.version > store_.get_version(entry.id) && !record->lag_started_at)
-      record->lag_started_at = get_time();
+    schedule_entry(entry.id, get_list_delay(entry.is_urgent, /*is_acknowledgement=*/true),
+                   entry.is_urgent);
   }
+  if (entry.version > store_.get_version(entry.id) && !context_.is_either_revoked(pump_id))
+    lags_.try_emplace(entry.id, Lag{get_time()}).first->second.is_urgent = entry.is_urgent;
   if (entry.is_requested && offers_.contains(entry.id)) offers_.at(entry.id).is_requested = true;
   for (const RecordId id : listed_ids) {
     if (is_pushed(id, offers_.at(id))) start_offer(id);
@@ -221,8 +235,8 @@ void SummaryLink::handle_entry(const VersionEntry& entry) {
 
 void SummaryLink::restart_link() {
   offers_.clear();
-  list_at_ = {};
   if (!is_active()) return;
+  list_at_ = {};
   for (const auto& [id, record] : store_.records) {
     schedule_entry(id, {});
     if (get_peer_version(id) >= record.version) continue;
@@ -244,8 +258,10 @@ std::optional<ByteVector> SummaryLink::add_fragment(const SummaryFragment& fragm
   if (fragment.version <= store_.get_version(fragment.id)) {
     const bool is_urgent = fragment.version > 0 && store_.records.at(fragment.id).is_urgent;
     // Two copies that have crossed acknowledge each other.
-    if (!has_crossed)
-      schedule_entry(fragment.id, get_list_delay(is_urgent, /*is_acknowledgement=*/true));
+    if (!has_crossed && is_active()) {
+      schedule_entry(fragment.id, get_list_delay(is_urgent, /*is_acknowledgement=*/true),
+                     is_urgent);
+    }
     return std::nullopt;
   }
   if (fragment.version < record.assembled_version) return std::nullopt;
@@ -269,7 +285,8 @@ void SummaryLink::handle_introduction(bool is_request) {
   if (is_active()) list_at_ = {};
 }
 
-VersionEntry& SummaryLink::schedule_entry(RecordId id, Duration delay) {
+VersionEntry& SummaryLink::schedule_entry(RecordId id, Duration delay, bool is_urgent) {
+  is_list_urgent_ |= is_urgent;
   const bool opens_window = unacknowledged_segment_count_ >= kLinkWindowSize / 2;
   list_at_ = std::min(list_at_, get_time() + (opens_window ? 0s : delay));
   return unlisted_entries_[id];
@@ -277,11 +294,9 @@ VersionEntry& SummaryLink::schedule_entry(RecordId id, Duration delay) {
 
 void SummaryLink::schedule_record(RecordId id) {
   const OverlayRecord& record = store_.records.at(id);
-  bool was_received = false;
-  if (const auto peer_record = peer_records_.find(id); peer_record != peer_records_.end()) {
-    peer_record->second.lag_started_at.reset();
-    was_received = peer_record->second.assembled_version == record.version;
-  }
+  const bool was_received =
+      peer_records_.contains(id) && peer_records_.at(id).assembled_version == record.version;
+  if (get_peer_version(id) <= record.version) lags_.erase(id);
   if (!is_active() || !is_alive()) return;
   if (get_peer_version(id) < record.version) {
     start_offer(id);
@@ -290,10 +305,11 @@ void SummaryLink::schedule_record(RecordId id) {
   }
   if (!listed_distances_.contains(id.pump_id)) {
     // The peer may be waiting for its first offer.
-    schedule_entry(id, std::max(kMinOfferDelay, estimate_round_trip() / 4));
+    schedule_entry(id, std::max({kMinOfferDelay, estimate_round_trip() / kUrgentSpeedup,
+                                 multiply_frame_time(kUrgentListFrameTimesPerPump)}));
   } else if (!offers_.contains(id) || !is_pushed(id, offers_.at(id))) {
     // Otherwise the record itself tells the peer that this pump has it.
-    schedule_entry(id, get_list_delay(record.is_urgent, was_received));
+    schedule_entry(id, get_list_delay(record.is_urgent, was_received), record.is_urgent);
   }
 }
 
@@ -306,12 +322,20 @@ void SummaryLink::start_offer(RecordId id) {
       std::min(offer.due_at, is_pushed(id, offer) ? start : start + get_offer_timeout(id, offer));
 }
 
-void SummaryLink::request_record(RecordId id) { schedule_entry(id, {}).is_requested = true; }
+void SummaryLink::request_record(RecordId id) {
+  const auto lag = lags_.extract(id);
+  schedule_entry(id, {}, !lag.empty() && lag.mapped().is_urgent).is_requested = true;
+}
 
 void SummaryLink::schedule_subscription(NodeId pump_id) {
   const bool is_source = store_.subscriptions.at(pump_id).source_id == peer_id_;
-  schedule_entry({pump_id},
-                 is_source ? 0s : get_list_delay(/*is_urgent=*/true, /*is_acknowledgement=*/true));
+  const bool is_missing = std::ranges::any_of(kRecordKinds, [&](RecordKind kind) {
+    return lags_.contains({pump_id, kind});
+  });
+  // The new source should learn of the change before the old one.
+  schedule_entry({pump_id}, is_source
+                                ? multiply_frame_time(is_missing ? 0 : kUrgentListFrameTimesPerPump)
+                                : get_list_delay(/*is_urgent=*/false, /*is_acknowledgement=*/true));
 }
 
 void SummaryLink::refresh_distances() {
@@ -327,6 +351,8 @@ void SummaryLink::refresh_distances() {
 void SummaryLink::handle_state_change() {
   std::erase_if(offers_,
                 [this](const auto& entry) { return !store_.records.contains(entry.first); });
+  std::erase_if(
+      lags_, [this](const auto& entry) { return context_.is_either_revoked(entry.first.pump_id); });
   std::erase_if(listed_distances_,
                 [this](const auto& entry) { return !store_.introductions.contains(entry.first); });
   query_count_ = 0;
@@ -339,12 +365,11 @@ void SummaryLink::handle_state_change() {
 }
 
 void SummaryLink::wake_path(std::span<const NodeId> pump_ids) {
-  const std::uint32_t cost = context_.network.get_route_cost(peer_id_);
+  const std::uint32_t min_cost = store_.is_small_farm() ? kMinSmallFarmWakeCost : 2;
   const bool is_useful =
-      is_flooding() ? cost >= kMinWokenRouteCost
-                    : cost > 1 && std::ranges::any_of(
-                                      pump_ids, std::bind_front(&SummaryLink::is_subscribed, this));
-  if (is_useful && is_active() && is_alive() && urgent_at_ <= get_time() - kPathWakeInterval)
+      context_.network.get_route_cost(peer_id_) >= min_cost &&
+      std::ranges::any_of(pump_ids, std::bind_front(&SummaryLink::is_subscribed, this));
+  if (is_useful && is_active() && is_alive() && woken_at_ <= get_time() - kPathWakeInterval / 2)
     queue_segment({}, /*is_urgent=*/true);  // See Packet::wakes_path().
 }
 
@@ -402,7 +427,8 @@ std::vector<std::pair<Instant, RecordId>> SummaryLink::list_pushes(bool is_urgen
     if (is_selected(id, offer) && is_in_flight(id, offer))
       in_flight_count += offer.sent_segment_count;
   }
-  const bool has_room = in_flight_count < kLinkWindowSize;
+  const bool has_room = in_flight_count < std::clamp<std::size_t>(2 * route_cost_, kLinkWindowSize,
+                                                                  kMaxLinkWindowSize);
   // While the peer acknowledges other records, a missing one is probably still queued on the path.
   const Instant stalled_at = acknowledged_at_ + get_timeout(0);
   std::vector<std::pair<Instant, RecordId>> pushes;
@@ -423,10 +449,7 @@ Instant SummaryLink::queue_pushes(bool is_urgent) {
   if (pushes.empty()) return kNever;
   const auto get_push_time = [&](const std::pair<Instant, RecordId>& push) {
     const bool skips_bucket = is_urgent && offers_.at(push.second).attempt_count == 0;
-    const Instant free_at =
-        urgent_at_ ? *urgent_at_ + kUrgentSegmentFrameTimes * context_.network.get_frame_time()
-                   : Instant{};
-    return std::max(push.first, skips_bucket ? free_at : get_send_time());
+    return std::max(push.first, skips_bucket ? urgent_at_ : get_send_time());
   };
   const auto first = std::ranges::min_element(pushes, {}, get_push_time);
   if (get_push_time(*first) > get_time()) return get_push_time(*first);
@@ -438,6 +461,8 @@ Instant SummaryLink::queue_pushes(bool is_urgent) {
       add_record(id, fragments);
   }
   queue_message(std::move(fragments), is_urgent);
+  if (is_urgent)
+    urgent_at_ = get_time() + kUrgentSegmentFrameTimes * context_.network.get_frame_time();
   return get_time();
 }
 
@@ -457,6 +482,15 @@ void SummaryLink::add_record(RecordId id, FragmentList& fragments) {
     queue_introduction(id.pump_id, /*is_request=*/false, record.is_urgent);
     ++offer.sent_segment_count;
   }
+  split_record(id, fragments);
+  if (std::exchange(offer.sent_version, record.version) == record.version)
+    consume_tokens(kRepairSegmentCount);
+  offer.due_at = get_time() + get_offer_timeout(id, offer);
+  ++offer.attempt_count;
+}
+
+void SummaryLink::split_record(RecordId id, FragmentList& fragments) {
+  const OverlayRecord& record = store_.records.at(id);
   SummaryFragment fragment{id, record.version};
   for (Reader reader(record.bytes);; ++fragment.index) {
     fragment.content = reader.read_buffer<decltype(fragment.content)>();
@@ -465,10 +499,13 @@ void SummaryLink::add_record(RecordId id, FragmentList& fragments) {
     queue_message(FragmentList{fragment}, record.is_urgent);
   }
   fragments.push_back(fragment);
-  if (std::exchange(offer.sent_version, record.version) == record.version)
-    consume_tokens(kRepairSegmentCount);
-  offer.due_at = get_time() + get_offer_timeout(id, offer);
-  ++offer.attempt_count;
+}
+
+void SummaryLink::send_record_once(RecordId id) {
+  if (offers_.contains(id) && is_pushed(id, offers_.at(id))) return;
+  FragmentList fragments;
+  split_record(id, fragments);
+  queue_message(std::move(fragments), /*is_urgent=*/true);
 }
 
 void SummaryLink::queue_introduction(NodeId pump_id, bool is_request, bool is_urgent) {
@@ -501,9 +538,10 @@ void SummaryLink::queue_version_lists(bool is_query) {
       listed_distances_[entry.id.pump_id] = entry.distance;
     }
     // A query must pass the backlog that may have delayed the keepalives.
-    const bool is_urgent = list.is_query && is_alive();
+    const bool is_urgent = is_list_urgent_ || (list.is_query && is_alive());
     queue_message(std::move(list), is_urgent);
   } while (!unlisted_entries_.empty());
+  is_list_urgent_ = false;
 }
 
 void SummaryLink::queue_message(LinkMessage::Body body, bool is_urgent) {
@@ -513,7 +551,7 @@ void SummaryLink::queue_message(LinkMessage::Body body, bool is_urgent) {
 void SummaryLink::queue_segment(const Segment& segment, bool is_urgent) {
   if (queue_.size() >= kMaxLinkQueueSize) return;
   queue_.push_back({segment, is_urgent});
-  if (is_urgent) urgent_at_ = get_time();
+  if (is_urgent) woken_at_ = get_time();
   consume_tokens(1);
 }
 

@@ -35,6 +35,7 @@ struct OverlayStore {
   /// Includes pumps that a peer has offered and not yet introduced.
   std::map<NodeId, Subscription> subscriptions;
 
+  bool is_small_farm() const { return introductions.size() <= kMaxSmallFarmPumpCount; }
   SummaryVersion get_version(RecordId id) const {
     const auto record = records.find(id);
     return record != records.end() ? record->second.version : 0;
@@ -43,6 +44,12 @@ struct OverlayStore {
 
 class SummaryLink {
  public:
+  /// A later version of a record that the peer has listed.
+  struct Lag {
+    Instant started_at{};
+    bool is_urgent = false;
+  };
+
   SummaryLink(const TransportContext& context, const OverlayStore& store, NodeId peer_id);
 
   NodeId get_peer_id() const { return peer_id_; }
@@ -61,8 +68,10 @@ class SummaryLink {
   Instant get_send_time() const {
     return bucket_full_at_ - kLinkBurstCount * get_segment_interval();
   }
-  /// True if a fragment has arrived within a timeout.
-  bool is_delivering() const { return fragment_at_ > get_time() - get_timeout(0); }
+  /// Returns when a record that should come over this link is probably lost or withheld.
+  Instant compute_loss_time(const Lag& lag) const;
+  /// How long a record may take on this link, if no other is ahead of it.
+  Duration get_transit_time(bool is_urgent) const;
   /// Returns the distance from `pump_id` over this link, if the peer offers its records.
   std::optional<OverlayDistance> find_distance(NodeId pump_id) const;
 
@@ -70,11 +79,13 @@ class SummaryLink {
   std::optional<LinkMessage> open_message(ByteView segment);
   /// Returns the bytes of the record that `fragment` completes.
   std::optional<ByteVector> add_fragment(const SummaryFragment& fragment);
-  /// Returns since when the peer has marked a later version of the record as overdue.
-  std::optional<Instant> find_lag_start(RecordId id) const;
+  /// Each lasts until the record arrives or is requested.
+  const std::map<RecordId, Lag>& get_lags() const { return lags_; }
   void handle_introduction(bool is_request);
   /// The store has a new version of the record.
   void schedule_record(RecordId id);
+  /// Sends an urgent record that the peer has not subscribed to, even if the link is not in use.
+  void send_record_once(RecordId id);
   /// Asks the peer once for its version of the record.
   void request_record(RecordId id);
   /// Tells the peer that the link has become, or is no longer, the source for `pump_id`.
@@ -105,7 +116,6 @@ class SummaryLink {
   /// What the peer has shown of one record.
   struct PeerRecord {
     SummaryVersion version = 0;
-    std::optional<Instant> lag_started_at;
     /// Of `assembled_version`, by index.
     std::map<std::uint8_t, SummaryFragment> fragments;
     SummaryVersion assembled_version = 0;
@@ -139,9 +149,10 @@ class SummaryLink {
   /// Returns null if the peer has named too many unknown pumps.
   PeerRecord* record_peer_version(RecordId id, SummaryVersion version);
   bool is_subscribed(NodeId pump_id) const;
-  bool is_flooding() const;
   /// True if the peer gets the record itself, and not only its version.
   bool is_pushed(RecordId id, const Offer& offer) const;
+  /// The part of a wait that grows with the number of pumps, whose records share the link.
+  Duration multiply_frame_time(int count_per_pump) const;
   /// How long the entry of such a record waits for others.
   Duration get_list_delay(bool is_urgent, bool is_acknowledgement) const;
   /// The wait for the peer to list a record.
@@ -153,7 +164,7 @@ class SummaryLink {
   void queue_segment(const Segment& segment, bool is_urgent = false);
   void consume_tokens(int count);
   bool prepare_codec();
-  VersionEntry& schedule_entry(RecordId id, Duration delay);
+  VersionEntry& schedule_entry(RecordId id, Duration delay, bool is_urgent = false);
   void queue_introduction(NodeId pump_id, bool is_request, bool is_urgent = false);
   void queue_version_lists(bool is_query);
   Instant run_list_timers();
@@ -162,6 +173,8 @@ class SummaryLink {
   std::vector<std::pair<Instant, RecordId>> list_pushes(bool is_urgent) const;
   /// Queues one segment of such records, or all segments of a long one.
   Instant queue_pushes(bool is_urgent);
+  /// Queues all fragments of the record but the last, which it appends to `fragments`.
+  void split_record(RecordId id, FragmentList& fragments);
   void add_record(RecordId id, FragmentList& fragments);
 
   const TransportContext& context_;
@@ -186,7 +199,8 @@ class SummaryLink {
   std::map<RecordId, PeerRecord> peer_records_;
   std::map<NodeId, OverlayDistance> listed_distances_;
   std::map<RecordId, Offer> offers_;
-  std::optional<Instant> fragment_at_;
+  std::map<RecordId, Lag> lags_;
+  Instant fragment_at_{};
   std::size_t unacknowledged_segment_count_ = 0;
   /// When the peer last listed a version that was in flight.
   Instant acknowledged_at_{};
@@ -194,11 +208,15 @@ class SummaryLink {
   std::map<RecordId, VersionEntry> unlisted_entries_;
   /// When the next VersionList is due.
   Instant list_at_ = kNever;
+  /// An urgent record or a query waits for it.
+  bool is_list_urgent_ = false;
   std::deque<QueuedSegment> queue_;
   /// When the token bucket of segments is full again.
   Instant bucket_full_at_{};
-  /// When an urgent segment was last queued.
-  std::optional<Instant> urgent_at_;
+  /// The earliest time for the next segment of urgent records.
+  Instant urgent_at_{};
+  /// When an urgent segment of any type was last queued.
+  std::optional<Instant> woken_at_;
 };
 
 using SummaryLinks = std::map<NodeId, SummaryLink>;

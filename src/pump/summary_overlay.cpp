@@ -75,28 +75,46 @@ void SummaryOverlay::handle_introduction(NodeId origin, const PumpIntroduction& 
 }
 
 void SummaryOverlay::handle_entry(SummaryLink& link, const VersionEntry& entry) {
-  const NodeId pump_id = entry.id.pump_id;
-  if (context_.is_either_revoked(pump_id)) return;
-  const bool is_later = entry.version > store_.get_version(entry.id);
-  if (pump_id == context_.identity.get_id()) {
-    // It is of an earlier boot, whose versions this one must pass.
-    if (is_later) link.request_record(entry.id);
-    return;
+  if (entry.id.pump_id != context_.identity.get_id()) {
+    if (!context_.is_either_revoked(entry.id.pump_id)) choose_source(entry.id.pump_id);
+  } else if (entry.version > store_.get_version(entry.id)) {
+    link.request_record(entry.id);  // It is of an earlier boot, whose versions this one must pass.
   }
-  choose_source(pump_id);
-  const std::optional<Instant> lag_start = link.find_lag_start(entry.id);
-  if (!is_later || !entry.is_overdue || !lag_start) return;
+}
+
+Instant SummaryOverlay::compute_request_time(const SummaryLink& link, RecordId id,
+                                             const SummaryLink::Lag& lag) const {
+  const auto subscription = store_.subscriptions.find(id.pump_id);
+  // A source that only lists a record has missed the subscription.
+  const bool has_other_source = subscription != store_.subscriptions.end() &&
+                                subscription->second.source_id != link.get_peer_id();
+  const Instant lost_at = has_other_source
+                              ? links_.at(subscription->second.source_id).compute_loss_time(lag)
+                              : lag.started_at + link.get_transit_time(lag.is_urgent);
+  const auto request = request_times_.find(id);
+  return request != request_times_.end() ? std::max(lost_at, request->second) : lost_at;
+}
+
+Instant SummaryOverlay::request_lost_records() {
   const Instant now = context_.clock.get_time();
-  const auto subscription = store_.subscriptions.find(pump_id);
-  if (subscription != store_.subscriptions.end()) {
-    const NodeId source_id = subscription->second.source_id;
-    const bool is_probably_queued = !entry.is_urgent && links_.at(source_id).is_delivering() &&
-                                    now < *lag_start + kMaxRecordLag;
-    if (source_id == link.get_peer_id() || is_probably_queued) return;
+  std::vector<std::tuple<Instant, RecordId, NodeId>> due_lags;
+  Instant deadline = kNever;
+  for (const auto& [peer_id, link] : links_) {
+    for (const auto& [id, lag] : link.get_lags()) {
+      const Instant request_at = compute_request_time(link, id, lag);
+      if (request_at <= now) due_lags.emplace_back(lag.started_at, id, peer_id);
+      deadline = std::min(deadline, request_at);
+    }
   }
-  if (now < request_times_[entry.id]) return;
-  request_times_[entry.id] = now + link.get_timeout(0) / 2;
-  link.request_record(entry.id);
+  // A stolen pump that lists a record again and again thus takes turns with the others.
+  std::ranges::sort(due_lags);
+  for (const auto& [started_at, id, peer_id] : due_lags) {
+    if (now < request_times_[id]) continue;
+    SummaryLink& link = links_.at(peer_id);
+    request_times_[id] = now + 2 * link.get_transit_time(link.get_lags().at(id).is_urgent);
+    link.request_record(id);
+  }
+  return deadline;
 }
 
 void SummaryOverlay::choose_source(NodeId pump_id) {
@@ -179,8 +197,15 @@ void SummaryOverlay::store_record(RecordId id, OverlayRecord record, NodeId sour
   // A record that replaces a waiting one takes its token.
   if (store_.records[id].forward_at <= now) full_at = std::max(full_at, now) + interval;
   record.forward_at = full_at - kForwardBurstCount * interval;
+  request_times_.erase(id);
   store_.records[id] = std::move(record);
   for (auto& [peer_id, link] : links_) link.schedule_record(id);
+  if (source == kNoNode && store_.records.at(id).is_urgent && store_.is_small_farm()) {
+    // The route is shorter than a path through other pumps, and no stolen one is on it.
+    for (const NodeId peer_id : context_.network.list_reachable_pumps()) {
+      if (store_.introductions.contains(peer_id)) get_or_create_link(peer_id).send_record_once(id);
+    }
+  }
   run_at_ = {};
 }
 
@@ -257,7 +282,11 @@ void SummaryOverlay::maintain_links() {
   std::map<NodeId, LinkRole> roles = choose_links();
   for (const auto& [id, role] : roles) get_or_create_link(id);
   for (auto& [id, link] : links_) link.set_own_role(roles[id]);
-  std::erase_if(links_, [](const auto& entry) { return entry.second.is_unused(); });
+  std::erase_if(links_, [this](const auto& entry) {
+    // A new link would delay an urgent record by its key agreement.
+    return entry.second.is_unused() &&
+           !(store_.is_small_farm() && store_.introductions.contains(entry.first));
+  });
   choose_sources();
   std::erase_if(request_times_, [now](const auto& entry) { return entry.second <= now; });
 
@@ -275,7 +304,7 @@ void SummaryOverlay::run_timers() {
   } else if (now < run_at_) {
     return;
   }
-  run_at_ = kNever;
+  run_at_ = request_lost_records();
   for (auto& [id, link] : links_) run_at_ = std::min(run_at_, link.run_timers());
   run_at_ = std::min(run_at_, attachments_.run_timers());
 

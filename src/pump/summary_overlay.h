@@ -50,8 +50,7 @@ class SummaryOverlay {
   void wake_paths(std::span<const NodeId> pump_ids);
   /// How long after a state change that is worthwhile. A failed pump costs all of this time.
   Duration get_max_wake_time() const {
-    return store_.introductions.size() <= kMaxFloodingPumpCount ? kRotationRecoveryTime
-                                                                : kMaxResultTime;
+    return store_.is_small_farm() ? kRotationRecoveryTime : 2 * kRotationRecoveryTime;
   }
   void run_timers();
   Instant get_deadline() const;
@@ -78,6 +77,11 @@ class SummaryOverlay {
   void store_statement(const SignedStatement& statement, NodeId source);
   void store_record(RecordId id, OverlayRecord record, NodeId source);
   void handle_entry(SummaryLink& link, const VersionEntry& entry);
+  Instant compute_request_time(const SummaryLink& link, RecordId id,
+                               const SummaryLink::Lag& lag) const;
+  /// Asks for the records that a link has listed and their source has not delivered. Returns when
+  /// to call again.
+  Instant request_lost_records();
   /// Removes the subscription if no link offers the records of `pump_id`.
   void choose_source(NodeId pump_id);
   void choose_sources();

@@ -282,7 +282,11 @@ TEST_P(SummaryExchangeTest, StolenPumpsCannotSuppressASummary) {
   run_for(100s);
   std::set<NodeId> stolen_ids;
   environment.path.settings.drop_filter = [&](const Datagram& datagram) {
-    return stolen_ids.contains(datagram.origin) && datagram.has_type(SegmentType::kSummaryFragment);
+    // With two, the results that go straight to the landmarks are lost as well.
+    const bool is_lost =
+        stolen_ids.size() > 1 && datagram.origin > NodeId{4} && datagram.destination <= NodeId{2};
+    return (is_lost || stolen_ids.contains(datagram.origin)) &&
+           datagram.has_type(SegmentType::kSummaryFragment);
   };
   stolen_ids = {NodeId{5}};
   run_rotation(0);

@@ -25,6 +25,10 @@ constexpr Duration kBacklogAirtime = 16ms;
 /// The part of kRelayedCheckRate that a request must leave to those from nearer nodes.
 constexpr int kCheckReservePerHop = 3;
 constexpr int kMaxCheckReserve = 30;
+/// An insider can forge result packets, so only this many in each state take precedence.
+constexpr std::uint16_t kResultBudget = 512;
+/// A relay passes a burst on only when it has all of it, so long ones stay slow at every hop.
+constexpr std::size_t kMaxResultBurstCount = 2;
 constexpr unsigned kNodeIdBits = 24;
 constexpr int kTurnCount = kFlowCount << kNodeIdBits;
 
@@ -58,6 +62,9 @@ Forwarder::Forwarder(Environment& environment, Links& links, Confirmer& confirme
                       .read_u64()) {}
 
 void Forwarder::send_packet(PacketKind kind, NodeId destination, ByteView body, bool is_for_pump) {
+  // The wake wave has done the job of a packet that wakes its path.
+  if (body.empty() && links_.duty_cycle.is_mesh_awake(environment_.get_time() + kPathWakeTime / 2))
+    return;
   const bool is_urgent = kind == PacketKind::kExpedited && environment_.identity.is_pump();
   if (is_urgent && !is_for_pump) kind = PacketKind::kDownward;
   // The retry of a handshake repeats its bytes, and the original may not have left yet.
@@ -196,7 +203,7 @@ NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
 }
 
 bool Forwarder::is_result_packet(const Packet& packet, Instant now) const {
-  if (now >= results_end_at_) return false;
+  if (now >= results_end_at_ || result_budget_ == 0) return false;
   return packet.wakes_path() ||
          (packet.kind == PacketKind::kExpedited && !get_route_check_type(packet.body) &&
           next_hops_.get_own_rank(packet.origin) != kInfiniteCost);
@@ -253,7 +260,7 @@ bool Forwarder::can_join_burst(const Packet& packet) const {
     return queued.state == State::kInFlight;
   };
   const QueuedPacket* first = std::ranges::find_if(queue_, is_in_flight);
-  return first != queue_.end() &&
+  return first != queue_.end() && !is_result_packet(first->packet, environment_.get_time()) &&
          std::cmp_less(std::ranges::count_if(queue_, is_in_flight), kMaxUnicastFrameCount) &&
          first->packet.get_flow() == packet.get_flow() &&
          first->packet.detour_target == packet.detour_target &&
@@ -275,6 +282,7 @@ void Forwarder::handle_link_change(const LinkEvent& event) {
 void Forwarder::handle_state_change() {
   retry_marker_.handle_state_change();
   results_end_at_ = environment_.get_time() + kMaxResultTime;
+  result_budget_ = kResultBudget;
   // A packet in flight stays until its result arrives, which indexes the burst.
   queue_.erase_if([this](const QueuedPacket& queued) {
     return queued.state != State::kInFlight && is_revoked(queued.packet);
@@ -367,8 +375,9 @@ bool Forwarder::has_link_failed(const QueuedPacket& queued, const LinkQuality& l
 
 int Forwarder::get_priority(const Packet& packet) const {
   // Confirmations take few frames, and would wait for a burst of readings at every relay.
-  if (packet.is_urgent || (packet.kind == PacketKind::kExpedited &&
-                           links_.duty_cycle.is_mesh_awake(environment_.get_time())))
+  const Instant now = environment_.get_time();
+  if (packet.is_urgent || is_result_packet(packet, now) ||
+      (packet.kind == PacketKind::kExpedited && links_.duty_cycle.is_mesh_awake(now)))
     return kTurnCount;
   // Turns are served round-robin, because the oldest packet is always that of an overloaded
   // pump. The last turn gets 0, and the one after it the highest value.
@@ -416,6 +425,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
                                     next_hops_.can_wait_form_cycle(first.packet, neighbor);
   last_turn_ = get_turn(first.packet);
   const bool has_backlog = track_backlog(now);
+  const bool is_result = is_result_packet(first.packet, now);
   Flow call_flow = flow;
   Burst frames;
   for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {
@@ -447,6 +457,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kPacket, encode_packet(packet)));
     environment_.observer.on_packet_forwarded(packet.origin, packet.destination, neighbor.id);
     if (ignores_backpressure) break;  // The neighbour has little room.
+    if (is_result && frames.size() == kMaxResultBurstCount) break;
   }
   neighbor.used_at = now;
   // A destination consumes its packets, so it never has to refuse them.
@@ -469,6 +480,8 @@ void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
     if (is_acknowledged && queued.packet.has_backlog && neighbor != nullptr)
       links_.duty_cycle.record_exchange(*neighbor);
     if (is_acknowledged && neighbor != nullptr) wake_path(queued.packet, *neighbor);
+    if (is_acknowledged && is_result_packet(queued.packet, environment_.get_time()))
+      --result_budget_;
     queued.state = is_acknowledged ? State::kUnconfirmed : State::kReady;
     queued.query_at =
         environment_.get_time() + kConfirmationReplyTimeouts * environment_.get_reply_timeout();

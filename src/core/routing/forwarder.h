@@ -60,9 +60,9 @@ class Forwarder final : public FrameSource {
   bool track_backlog(Instant now);
   NextHop choose_next_hop(const Packet& packet, Instant now) const;
   bool is_revoked(const Packet& packet) const;
-  /// If `packet` wakes its path, this node and `neighbor`, which have exchanged it, stay awake.
-  /// True if `packet` has the summary that completes the latest rotation, or wakes its path.
+  /// True if `packet` helps to complete the latest rotation between two pumps, or wakes its path.
   bool is_result_packet(const Packet& packet, Instant now) const;
+  /// If it is one, this node and `neighbor`, which have exchanged it, stay awake.
   void wake_path(const Packet& packet, Neighbor& neighbor);
   /// `packet` has come back from the detour through `sender`.
   void handle_returned_packet(Packet& packet, Neighbor& sender);
@@ -107,6 +107,8 @@ class Forwarder final : public FrameSource {
   std::uint8_t next_serial_;
   RetryMarker retry_marker_{environment_};
   RateLimiter<kRelayedCheckRate> check_budget_;
+  /// How many more result packets go ahead of all others.
+  std::uint16_t result_budget_ = 0;
   int last_turn_ = 0;
   Instant backlog_started_at_{};
   Instant backlog_seen_at_{};

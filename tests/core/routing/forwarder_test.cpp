@@ -185,6 +185,57 @@ class ParallelPathTest : public ForwarderTest {
   }
 };
 
+/// Empty packets stand for the results of a rotation.
+class ResultPathTest : public ParallelPathTest {
+ protected:
+  void queue_result() {
+    const auto destination = static_cast<NodeId>(100 + ++command_count % 8);
+    reverse_paths.learn_path(destination, 0, child);
+    forwarder.send_packet(PacketKind::kDownward, destination, {});
+  }
+  /// Returns the flow of the next burst, which succeeds.
+  Flow send_burst() {
+    forwarder.transmit_next(relay.get_time());
+    const TransmitRequest request = relay.get_last_request();
+    mesh.run_for(50ms);
+    forwarder.handle_transmit_result(
+        &child, {.acknowledged_count = static_cast<std::uint8_t>(request.frames.size())});
+    return request.flow;
+  }
+
+  const Flow result_flow = get_pump_flow(relay.id, /*is_downward=*/true);
+};
+
+TEST_F(ResultPathTest, ResultsGoFirstInShortBurstsAfterTheMeshHasSlept) {
+  forwarder.handle_state_change();
+  forwarder.send_packet(PacketKind::kUpward, kMeshPumpId, to_bytes("reading"));
+  for (int count = 0; count < 4; ++count) queue_result();
+  EXPECT_EQ(send_burst(), result_flow);
+  EXPECT_EQ(send_burst(), result_flow);
+  EXPECT_EQ(forwarder.get_queue().size(), 1U);
+}
+
+TEST_F(ResultPathTest, ForgedResultsDoNotStarveOtherFlows) {
+  forwarder.handle_state_change();
+  forwarder.send_packet(PacketKind::kUpward, kMeshPumpId, to_bytes("reading"));
+  const Instant end = relay.get_time() + kMaxResultTime / 2;
+  do {
+    queue_result();
+    queue_result();
+  } while (send_burst() == result_flow && relay.get_time() < end);
+  EXPECT_GT(command_count, 100);
+  EXPECT_LT(relay.get_time(), end);
+}
+
+TEST_F(ResultPathTest, PathIsWokenOnlyWhenTheMeshIsAboutToSleep) {
+  links.duty_cycle.set_mesh_awake_until(relay.get_time() + kPathWakeTime);
+  forwarder.send_packet(PacketKind::kExpedited, kMeshPumpId, {});
+  EXPECT_TRUE(forwarder.get_queue().empty());
+  mesh.run_for(kPathWakeTime * 2 / 3);
+  forwarder.send_packet(PacketKind::kExpedited, kMeshPumpId, {});
+  EXPECT_FALSE(forwarder.get_queue().empty());
+}
+
 TEST_F(ParallelPathTest, ExpeditedPacketGoesFirstWhileTheMeshIsAwake) {
   links.duty_cycle.set_mesh_awake_until(relay.get_time() + 1s);
   forwarder.send_packet(PacketKind::kUpward, kMeshPumpId, to_bytes("reading"));
