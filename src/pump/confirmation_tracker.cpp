@@ -94,7 +94,7 @@ void ConfirmationTracker::solicit_confirmations(Instant now) {
       std::span(awaited_ids_).first(std::min(awaited_ids_.size(), kMaxRoundPingCount));
   const auto sent_count =
       std::ranges::find_if_not(round, source_.solicit_confirmation) - round.begin();
-  std::ranges::rotate(awaited_ids_, awaited_ids_.begin() + sent_count);
+  std::rotate(awaited_ids_.begin(), awaited_ids_.begin() + sent_count, awaited_ids_.end());
   solicit_at_ = now + ++solicitation_count_ * get_solicitation_timeout();
 }
 

@@ -102,6 +102,22 @@ TEST_F(WakeWaveHeavyTest, NodesStayAwakeForTheConfirmationsAndThenSleep) {
   EXPECT_GT(measure_sleep_share(18s, 20s), 0.8);
 }
 
+TEST_F(WakeWaveHeavyTest, ConfirmationsReachThePumpInFewFramesSoonAfterTheKey) {
+  mesh.simulation.run_until(10s);
+  std::size_t frame_count = 0;
+  mesh.add_frame_tap([&](NodeId /*sender*/, const Frame& frame) {
+    frame_count += frame.header.type == FrameType::kPacket && frame.header.destination == kPump;
+  });
+  const auto is_confirmed = [&] {
+    return std::ranges::all_of(mesh.simulation.get_node(kPump).get_pump().list_controllers(),
+                               &ControllerStatus::has_current_key);
+  };
+  mesh.simulation.run_until(10100ms);
+  ASSERT_TRUE(mesh.simulation.wait_until(is_confirmed, 5s, 10ms));
+  EXPECT_LT(mesh.simulation.get_time(), mesh.find_adoption_time(NodeId{kColumnCount}, 1) + 500ms);
+  EXPECT_LT(frame_count, kNodeCount / 4);
+}
+
 TEST_F(WakeWaveHeavyTest, FewStatusesRepairTheKeyEvenWithoutARouteRefresh) {
   // The pump's beacons would start the refresh.
   mesh.simulation.run_until(10s);

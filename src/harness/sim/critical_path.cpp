@@ -53,7 +53,10 @@ class PathWalker {
     const bool is_batch = event != nullptr && has_entry(*event);
     if (!is_batch && !follow_packet()) return;
     while (get_node_id() != controller) {
-      if (event == nullptr || follow_packet_link(*event) == nullptr) return;
+      // A relay moves entries between its queued packets, so the packet's origin says nothing.
+      if (!move_to_event(event, Activity::kHoldTimer, Precedence::kCpu) || !cross_link(*event) ||
+          !move_to_event(find_event(Type::kPacketQueued, has_entry), Activity::kNextHop))
+        return;
       event = find_event(Type::kPacketReceived, has_entry);
     }
     move_to_event(find_event(Type::kKeyAdopted),
