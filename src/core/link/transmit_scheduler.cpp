@@ -103,7 +103,10 @@ void TransmitScheduler::set_contention(const Neighbor& neighbor, TrafficClass tr
   if (is_data) request.max_backoff_slot_count = kMaxDataBackoffSlotCount;
 }
 
-void TransmitScheduler::limit_backoff(TransmitRequest& request) const {
+void TransmitScheduler::limit_backoff(TransmitRequest& request, bool is_mesh_awake) const {
+  // A relay's confirmations wait behind any request, and every batch that it receives is a dwell.
+  if (is_mesh_awake)
+    request.max_backoff_slot_count = std::max(request.backoff_slot_count, kMaxDataBackoffSlotCount);
   // Each dwell restarts a backoff, so a saturated pump would never finish a long one. Its channel
   // meter cannot show that, because the channel is usually clear when a dwell ends.
   if (environment_.identity.is_pump() && !is_dense())

@@ -68,7 +68,7 @@ class TransmitScheduler {
   void set_contention(const Neighbor& neighbor, TrafficClass traffic_class,
                       TransmitRequest& request) const;
   /// Limits the doubling of any request's backoff window, once that window is final.
-  void limit_backoff(TransmitRequest& request) const;
+  void limit_backoff(TransmitRequest& request, bool is_mesh_awake) const;
   /// For the link's backoff after `status`. `wake_interval` is zero if the neighbour listens.
   Duration draw_backoff_unit(TrafficClass traffic_class, TransmitStatus status,
                              Duration wake_interval) const;

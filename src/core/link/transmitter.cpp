@@ -138,14 +138,16 @@ void Transmitter::withdraw_keyed_frames() {
 
 void Transmitter::start_unicast(const Neighbor& neighbor, TransmitRequest& request) {
   const Instant now = environment_.get_time();
-  channels_.choose_control_channel(
-      neighbor, now < neighbor.awake_until || duty_cycle_.is_mesh_awake(now), request);
+  // Beacons are deferred while a rotation's fronts pass, which a search would miss.
+  const bool is_awake = now < neighbor.awake_until || duty_cycle_.is_mesh_awake(now) ||
+                        now < duty_cycle_.get_earliest_beacon_time();
+  channels_.choose_control_channel(neighbor, is_awake, request);
   start_transmit(request);
 }
 
 void Transmitter::start_transmit(TransmitRequest& request) {
   assert(is_idle());
-  scheduler_.limit_backoff(request);
+  scheduler_.limit_backoff(request, duty_cycle_.is_mesh_awake(environment_.get_time()));
   scheduler_.record_start();
   destination_ = request.destination;
   flow_ = request.flow;

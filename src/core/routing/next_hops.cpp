@@ -149,8 +149,29 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
   if (packet.detour_source) return {nullptr, retry_at};
   Neighbor* selected = &neighbors_[route->next_hop];
   NextHop hop = choose_direct_or_detour(selected, flow, now, allows_longer_path);
+  if (hop.neighbor == nullptr && hop.exists() && needs_detour(*selected, flow, now) &&
+      is_mesh_awake && packet.kind == PacketKind::kExpedited) {
+    if (const auto index = find_loop_free_alternate(*route, now))
+      return {&neighbors_[*index], retry_at, get_short_id(selected->id)};
+  }
   hop.retry_at = retry_at;
   return hop;
+}
+
+std::optional<NeighborIndex> NextHops::find_loop_free_alternate(const Route& route,
+                                                                Instant now) const {
+  NeighborSet alternates;
+  for (const NeighborIndex index : routes_.find_advertisers(route)) {
+    const int link_cost = routes_.get_link_cost(index);
+    const int advertised_cost = routes_.get_cost_via(route, index) - link_cost;
+    if (link_cost < kWeakLinkCost && advertised_cost + kSpreadCost < route.cost + link_cost &&
+        neighbors_[index].accepts_traffic(now, kDetourFlow))
+      alternates.insert(index);
+  }
+  return alternates.find_minimum([&](NeighborIndex index) {
+    return routes_.get_cost_via(route, index) +
+           (has_failed_recently(neighbors_[index], now) ? kFailedLinkCost : 0);
+  });
 }
 
 Neighbor* NextHops::find_downward_neighbor(NodeId controller_id) const {

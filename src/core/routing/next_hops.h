@@ -65,6 +65,9 @@ class NextHops {
   NeighborSet find_candidates(const Route& route, Flow flow, int own_cost,
                               bool allows_longer_path) const;
   NextHop choose_upward(const Packet& packet, Instant now, bool allows_longer_path) const;
+  /// Returns a neighbour whose advert is cheaper than a route through this node (RFC 5286). It need
+  /// not be feasible, so it may only take a detour.
+  std::optional<NeighborIndex> find_loop_free_alternate(const Route& route, Instant now) const;
   NextHop choose_direct(Neighbor* neighbor, Flow flow, Instant now) const;
   NextHop choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now,
                                   bool allows_detour) const;

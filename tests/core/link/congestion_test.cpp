@@ -261,6 +261,15 @@ TEST(Congestion, BackoffWindowOfAPumpsBroadcastDoesNotGrow) {
             pump.get_last_request().backoff_slot_count);
 }
 
+TEST(Congestion, BackoffWindowStaysSmallWhileTheMeshIsAwake) {
+  TestMesh mesh;
+  auto& relay = mesh.add_device<ScriptedDevice>(NodeId{2});
+  relay.get_links().duty_cycle.set_mesh_awake_until(relay.get_time() + 1s);
+  relay.get_transmitter().send_broadcast(FrameBuffer(Bytes<1>{to_underlying(FrameType::kBeacon)}),
+                                         BroadcastMode::kAwake);
+  EXPECT_EQ(relay.get_last_request().max_backoff_slot_count, 64);
+}
+
 TEST(LinkQuality, AcceptedBurstsLowerTheRefusalBackoffInSteps) {
   LinkQuality quality;
   const Duration backoff = 8ms;

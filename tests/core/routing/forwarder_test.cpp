@@ -244,6 +244,23 @@ TEST_F(ParallelPathTest, ExpeditedPacketGoesFirstWhileTheMeshIsAwake) {
   EXPECT_EQ(relay.get_last_request().flow, kExpeditedFlow);
 }
 
+TEST_F(ParallelPathTest, ExpeditedPacketDetoursThroughAnUnfeasibleNeighborWithItsOwnPath) {
+  const auto choose_hop = [&](Cost advertised_cost) {
+    std::ignore = routes.record_advert(
+        routes.get_routes()[0], common.index,
+        {kMeshPumpId, Distance(get_first_sequence(Epoch{}), advertised_cost), advertised_cost});
+    return next_hops.choose_next_hop({.kind = PacketKind::kExpedited, .destination = kMeshPumpId},
+                                     relay.get_time(), true);
+  };
+  fail_child_link();
+  common.live_neighbors = {};
+  EXPECT_EQ(choose_hop(2 * kUnitCost).neighbor, nullptr);
+  links.duty_cycle.set_mesh_awake_until(relay.get_time() + 1s);
+  EXPECT_EQ(choose_hop(2 * kUnitCost).neighbor, &common);
+  EXPECT_EQ(choose_hop(2 * kUnitCost).detour_target, get_short_id(child.id));
+  EXPECT_EQ(choose_hop(3 * kUnitCost).neighbor, nullptr);  // It may route through this node.
+}
+
 TEST_F(ParallelPathTest, BacklogLeavesANextHopThatReportsAQueue) {
   child.load = next_hops.get_load_report(/*queued_count=*/4);
   EXPECT_EQ(choose_backlog_hop(), &child);
