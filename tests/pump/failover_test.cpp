@@ -259,6 +259,15 @@ TEST_F(FailoverTest, HandshakeWithTheStandbyPrecedesTheTimeout) {
   EXPECT_EQ(path.count_segments(SegmentType::kHello), 1U);
 }
 
+TEST_F(FailoverTest, BootWithoutARouteToTheOwnerAlsoPreparesTheSession) {
+  path.unreachable_ids = {kPumpId};
+  controller.restart_node();
+  path.history.clear();
+  run_for(25s);
+  EXPECT_EQ(path.count_segments(SegmentType::kHelloReply), 1U);
+  EXPECT_EQ(get_standby_id(), kNoNode);
+}
+
 TEST_F(FailoverTest, StandbyThatRestartsAfterTheEarlyHandshakeGetsAnother) {
   path.silent_ids = {kPumpId};
   send_readings(1);

@@ -80,7 +80,7 @@ Instant FailoverDetector::get_deadline() const {
 
 Instant FailoverDetector::get_expectation_time() const {
   // A recovering owner is probably just busy with the handshakes and backlogs of its controllers.
-  if (!silent_since_ || timeout_at_ == kNever || is_recovering_) return kNever;
+  if (!silent_since_ || timeout_at_ == kNever || (is_recovering_ && has_route_)) return kNever;
   // Congestion explains a silence of some round trips, but no lost route.
   const Duration timeout = timeout_at_ - *silent_since_;
   return *silent_since_ + (has_route_ ? timeout * 2 / 3 : timeout / 3);

@@ -212,27 +212,34 @@ NodeId SecondarySession::choose_standby(NodeId excluded_id) const {
   return best_id;
 }
 
-void SecondarySession::start_standby_session(NodeId pump_id) {
-  if (pump_id == kNoNode) return;
+bool SecondarySession::poll_state_witness(NodeId standby_id) {
   // A restored disk may lack the standby's revocation, so another node must show the same state.
-  if (!is_state_confirmed_ && context_.network.poll_witnesses({&pump_id, 1}).empty()) {
-    if (!is_on_standby()) standby_retry_at_ = context_.clock.get_time() + kWitnessPollInterval;
-    return;
-  }
+  if (is_state_confirmed_ || !context_.network.poll_witnesses({&standby_id, 1}).empty())
+    return true;
+  if (!is_on_standby()) standby_retry_at_ = context_.clock.get_time() + kWitnessPollInterval;
+  return false;
+}
+
+void SecondarySession::start_standby_session(NodeId pump_id) {
+  if (pump_id == kNoNode || !poll_state_witness(pump_id)) return;
   if (is_active()) end_exchange(/*is_complete=*/false);
   outbox_.set_standby_id(pump_id);
   start_exchange(pump_id);
 }
 
 Instant SecondarySession::get_preparation_time() const {
-  const bool is_useful = is_failover_expected_ && !is_failover_ && !is_active() &&
-                         is_state_confirmed_ && choose_standby(kNoNode) != kNoNode;
+  const bool is_useful =
+      is_failover_expected_ && !is_failover_ && !is_active() && choose_standby(kNoNode) != kNoNode;
   // A flapping owner must leave most of the budget to the former pumps.
-  return is_useful ? start_budget_.get_available_time(kReservedStartCount) : kNever;
+  return is_useful
+             ? std::max(start_budget_.get_available_time(kReservedStartCount), standby_retry_at_)
+             : kNever;
 }
 
 void SecondarySession::prepare_failover() {
-  start_exchange(choose_standby(kNoNode));
+  const NodeId standby_id = choose_standby(kNoNode);
+  if (!poll_state_witness(standby_id)) return;
+  start_exchange(standby_id);
   is_preparing_ = true;
   timeout_at_ = kNever;
 }

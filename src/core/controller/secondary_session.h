@@ -112,6 +112,8 @@ class SecondarySession final : private ControlSource {
   void follow_failover();
   /// Continues the failover at `closer_id_`, if that is the other standby.
   void follow_closer();
+  /// Returns true once the owner, or a neighbour other than `standby_id`, has confirmed the state.
+  bool poll_state_witness(NodeId standby_id);
   void start_standby_session(NodeId pump_id);
   /// Returns the earliest time for prepare_failover(), or kNever.
   Instant get_preparation_time() const;
