@@ -268,6 +268,24 @@ TEST_F(FailoverTest, BootWithoutARouteToTheOwnerAlsoPreparesTheSession) {
   EXPECT_EQ(get_standby_id(), kNoNode);
 }
 
+TEST_F(FailoverTest, FlappingLongRouteToADeadOwnerDrawsFewSegments) {
+  path.settings.route_cost = 60;
+  path.silent_ids = {kPumpId};
+  send_readings(4);
+  path.history.clear();
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    path.unreachable_ids = {kPumpId};
+    run_for(10s);
+    path.unreachable_ids = {};
+    send_readings(6);
+  }
+  EXPECT_LE(std::ranges::count(path.history, kPumpId, &Datagram::destination), 6);
+  path.silent_ids = {};
+  pump.restart_node();
+  run_for(45s);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 22));
+}
+
 TEST_F(FailoverTest, StandbyThatRestartsAfterTheEarlyHandshakeGetsAnother) {
   path.silent_ids = {kPumpId};
   send_readings(1);

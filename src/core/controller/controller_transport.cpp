@@ -185,7 +185,7 @@ void ControllerTransport::track_reachability() {
   resume_at_ = now + context_.generate_delay(
                          std::min({outage / 4, get_spread_interval(context_), kMaxResumeSpread}));
   session_.schedule_hello();
-  failover_.handle_owner_change();
+  failover_.handle_route_restored();
   sender_.handle_route_restored(outage);
 }
 

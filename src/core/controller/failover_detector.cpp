@@ -17,6 +17,10 @@ constexpr Duration kRecoveryAllowance = 40s;
 /// A shorter loss of all standbys only pauses the silence.
 constexpr Duration kMinStandbyOutage = 30s;
 constexpr Duration kSilentOwnerRetryInterval = 30s;
+/// On a long route, that interval is this many loaded round trips. Otherwise an insider that
+/// advertises a dead pump would draw as many segments as the standbys get.
+constexpr int kSilentOwnerRetryRoundTrips = 6;
+constexpr int kNewRouteRetryRoundTrips = 2;
 /// A shorter loss of a route is taken for a repair.
 constexpr Duration kMinRouteLoss = 10s;
 /// Spreads the first pages of a pump's controllers. A long route spreads them further.
@@ -67,9 +71,11 @@ bool FailoverDetector::take_probe() {
 }
 
 Instant FailoverDetector::get_retry_time(Instant sent_at) const {
-  const bool is_silent =
-      is_active_ && sent_at >= std::max(answered_at_, changed_at_) + kFailoverTimeout;
-  return is_silent ? sent_at + kSilentOwnerRetryInterval : Instant{};
+  if (!is_active_ || sent_at < std::max(answered_at_, changed_at_) + kFailoverTimeout) return {};
+  const Duration round_trip = context_.estimate_loaded_round_trip(context_.pump_id);
+  if (sent_at < route_restored_at_ + kFailoverTimeout)
+    return sent_at + kNewRouteRetryRoundTrips * round_trip;
+  return sent_at + std::max(kSilentOwnerRetryRoundTrips * round_trip, kSilentOwnerRetryInterval);
 }
 
 Instant FailoverDetector::get_deadline() const {

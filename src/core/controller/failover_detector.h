@@ -34,7 +34,9 @@ class FailoverDetector {
   /// The controller has another owner.
   void reset_state();
   void update_state(const OwnerState& owner);
-  /// The owner has a new route or has restarted, so it may answer again.
+  /// The owner has a route again, which may be an insider's.
+  void handle_route_restored() { route_restored_at_ = context_.clock.get_time(); }
+  /// The owner has restarted or has sent a segment, so it will probably answer again.
   void handle_owner_change() { changed_at_ = context_.clock.get_time(); }
   /// Returns the earliest time for a segment to the owner, after one at `sent_at`. A dead pump's
   /// route lasts for minutes, and its segments would compete with those for the standby.
@@ -59,6 +61,7 @@ class FailoverDetector {
   std::optional<Instant> standbys_lost_at_;
   Instant answered_at_{};
   Instant changed_at_{};
+  Instant route_restored_at_{};
   Instant timeout_at_ = kNever;
   Instant probe_at_ = kNever;
   std::uint32_t answer_count_ = 0;
