@@ -11,6 +11,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [The audit accepted an unknown open without a cause](audit-accepts-unknown-open.md)
 - [Three checks of the authority's input were wrong](authority-input-checks.md)
 - [Recovering an authority from the spreadsheet guessed](authority-recovery-guesses.md)
+- [Failed writes of contacts.json and of an image raise no storage error](auxiliary-writes-fail-silently.md)
 - [The test of the report's Back button failed now and then](back-aborted-by-navigation.md)
 - [A restart and a move during a backfill copied it to a second pump](backfill-copied-after-restart.md)
 - [Backfilled readings were not sent again after a restore](backfill-lost-after-restore.md)
@@ -50,6 +51,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [`closes_us` was too early](closing-time-too-early.md)
 - [`cluster down` left the nodes running on a full disk](cluster-down-on-a-full-disk.md)
 - [`cluster station` served a pump that had been replaced](cluster-selects-replaced-pump.md)
+- [A degenerate codec file blocks the station](codec-file-blocks-station.md)
 - [A command for another pump's controller stayed queued](command-for-foreign-controller-stays-queued.md)
 - [A command stayed `stored` for good](command-stays-stored.md)
 - [Commands failed after a change of pump by identity file](commands-after-identity-change.md)
