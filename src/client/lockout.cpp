@@ -48,6 +48,12 @@ class Tally {
     const auto entry = devices_.find(id);
     return entry != devices_.end() && entry->second ? &*entry->second : nullptr;
   }
+  /// Only `ids` remain silent.
+  void restrict_silence(const std::set<NodeId>& ids) {
+    for (auto& [id, device] : devices_) {
+      if (device) device->was_silent &= ids.contains(id);
+    }
+  }
   std::vector<UnconfirmedDevice> list_unconfirmed() const {
     std::vector<UnconfirmedDevice> devices;
     for (const auto& [id, device] : devices_) {
@@ -229,6 +235,9 @@ Result<Lockout> count_devices(const RequestSender& send_request, const std::vect
     }
     if (UnconfirmedDevice* device = tally.find_unconfirmed(site.id))
       device->is_out_of_service = site.is_out_of_service;
+  }
+  for (Tally* tally : {&pumps, &controllers}) {
+    if (summaries.settled_ids) tally->restrict_silence(*summaries.settled_ids);
   }
   lockout.has_site_list = names.contains(own_id);
   lockout.pump_count = pumps.size();

@@ -25,6 +25,8 @@ Result<PumpSummaries> fetch_summaries(const RequestSender& send_request, Json pa
                           .epoch = result.at("epoch"),
                           .state_digest = result.at("state_digest"),
                           .may_be_behind = result.at("may_be_behind")};
+  if (const Json ids = result.value("settled_silent", Json()); !ids.is_null())
+    summaries.settled_ids = ids.get<std::set<NodeId>>();
   for (const Json& pump : result.at("pumps")) {
     summaries.pumps.push_back(
         {.id = pump.at("pump"),

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "client/protocol_json.h"
 #include "host/result.h"
@@ -45,6 +46,8 @@ struct PumpSummaries {
   bool has_new_state = false;
   /// SilenceProof::is_complete.
   bool has_all_contacts = false;
+  /// SilenceProof::settled_ids.
+  std::optional<std::set<NodeId>> settled_ids;
   std::uint64_t revision = 0;
   Epoch epoch{};
   std::string state_digest;

@@ -23,6 +23,12 @@ NodeId parse_next_id(const ContactJson& json, NodeId& previous_id) {
   return previous_id = id;
 }
 
+std::vector<NodeId> parse_contact_ids(const ContactJson& list) {
+  std::vector<NodeId> ids;
+  for (NodeId id{}; const ContactJson& json : list) ids.push_back(parse_next_id(json, id));
+  return ids;
+}
+
 void parse_contact_evidence(const ContactJson& document, ContactSnapshot& snapshot) {
   snapshot.previous_digest = parse_hex_field<DigestPrefix>(document, "previous_digest");
   snapshot.listening_time = std::chrono::seconds{document.at("listening_s").get<std::uint32_t>()};
@@ -47,8 +53,12 @@ void parse_contact_evidence(const ContactJson& document, ContactSnapshot& snapsh
     ContactSnapshot::Revocation& revocation = snapshot.revocations.emplace_back();
     revocation.stored_at = parse_contact_time(entry.at(0));
     revocation.earliest_at = parse_contact_time(entry.at(1));
-    for (NodeId id{}; const ContactJson& json : entry.at(2))
-      revocation.ids.push_back(parse_next_id(json, id));
+    revocation.ids = parse_contact_ids(entry.at(2));
+  }
+  for (const ContactJson& entry : document.value("settled_silences", ContactJson::array())) {
+    snapshot.settled_silences.push_back({parse_contact_ids(entry.at(0)),
+                                         parse_contact_ids(entry.at(1)),
+                                         parse_contact_ids(entry.at(2))});
   }
 }
 
@@ -77,8 +87,8 @@ Result<> save_contact_file(const std::filesystem::path& path, const ContactSnaps
   document["ordered_ms"] = encode_contact_time(snapshot.ordered_at);
   document["earliest_ms"] = encode_contact_time(snapshot.earliest_at);
   document["listening_s"] = snapshot.listening_time.count();
-  for (const char* name :
-       {"silent_pumps", "peer_orders", "revoked_pumps", "revocations", "controllers"})
+  for (const char* name : {"silent_pumps", "peer_orders", "revoked_pumps", "revocations",
+                           "settled_silences", "controllers"})
     document[name] = ContactJson::array();
   for (const auto& [id, silence_s] : snapshot.silent_pumps) {
     document["silent_pumps"].push_back(
@@ -97,6 +107,9 @@ Result<> save_contact_file(const std::filesystem::path& path, const ContactSnaps
                                        encode_contact_time(revocation.earliest_at),
                                        revocation.ids});
   }
+  for (const auto& [revoked_ids, silent_ids, listener_ids] : snapshot.settled_silences)
+    document["settled_silences"].push_back(
+        ContactJson::array({revoked_ids, silent_ids, listener_ids}));
   ContactJson& controllers = document["controllers"];
   for (const TableEntry& entry : snapshot.controllers)
     controllers.push_back({entry.id, encode_contact_time(entry.get_last_seen_time())});

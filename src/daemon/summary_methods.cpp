@@ -83,6 +83,7 @@ Json list_summaries(const SummarizedPump& pump, Request& request) {
           {"regional_percent", kRegionalSilencePercent},
           {"has_new_state", exchange.get_contacts().has_new_state()},
           {"has_all_contacts", proof.is_complete},
+          {"settled_silent", proof.settled_ids ? Json(*proof.settled_ids) : Json()},
           {"revision", exchange.get_revision()},
           {"pump", pumps.front().at("pump")},
           {"epoch", revocations.get_state().epoch},

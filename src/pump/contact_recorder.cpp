@@ -147,6 +147,7 @@ bool ContactRecorder::handle_state_change(const ConfirmationTable& previous_tabl
                                      now - listening_since_),
                                  .controllers = std::move(controllers),
                                  .earliest_at = ordered_at});
+  if (previous) snapshot_->settled_silences = std::move(previous->settled_silences);
   if (const auto previous_at = std::exchange(snapshot_at_, now))
     inherit_revocations(std::move(previous).value(), *previous_at);
   ContactSnapshot& snapshot = snapshot_.value();
@@ -201,6 +202,13 @@ void ContactRecorder::record_pump_contacts() {
       shared_states_.erase(id);
     }
   }
+}
+
+void ContactRecorder::add_settled_silence(ContactSnapshot::SettledSilence silence) {
+  auto& silences = snapshot_.value().settled_silences;
+  if (silences.size() >= 2 * kMaxRevocationCount) silences.erase(silences.begin());
+  silences.push_back(std::move(silence));
+  ++revision_;
 }
 
 void ContactRecorder::index_revocations() {

@@ -55,6 +55,7 @@ class ContactRecorder {
   void record_discarded_segment(NodeId origin);
   /// A longer gap between two calls than kMaxListeningGap is a pause of the process.
   void update_listening();
+  void add_settled_silence(ContactSnapshot::SettledSilence silence);
   /// Fills in the ids of the latest Revocation. It enumerates all revoked ids if they have changed.
   void index_revocations();
 

@@ -10,6 +10,13 @@ WallTime ContactSnapshot::find_first_order_time() const {
   return time;
 }
 
+const ContactSnapshot::SettledSilence* ContactSnapshot::find_settled_silence(NodeId id) const {
+  const auto entry = std::ranges::find_if(settled_silences, [id](const SettledSilence& silence) {
+    return std::ranges::binary_search(silence.revoked_ids, id);
+  });
+  return entry != settled_silences.end() ? &*entry : nullptr;
+}
+
 ConfirmationTable restore_contacts(const ConfirmationTable& table,
                                    const ContactSnapshot& snapshot) {
   ConfirmationTable merged;

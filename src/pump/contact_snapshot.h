@@ -27,6 +27,13 @@ struct ContactSnapshot {
     /// No pump is known to have stored them earlier, unless it did so with `digest`.
     WallTime earliest_at{};
   };
+  /// Who was proven silent before a Revocation. A pump that restarts can no longer prove it.
+  struct SettledSilence {
+    std::vector<NodeId> revoked_ids;
+    std::vector<NodeId> silent_ids;
+    /// Any other pump may have had that order earlier.
+    std::vector<NodeId> listener_ids;
+  };
   struct RevokedPump {
     WallTime revoked_at{};
     bool was_silent = false;
@@ -50,9 +57,13 @@ struct ContactSnapshot {
   /// The latest ones of the boot that took the snapshot, oldest first.
   std::vector<Revocation> revocations;
   std::map<NodeId, RevokedPump> revoked_pumps;
+  /// Of any boot, oldest first. Each list of ids ascends.
+  std::vector<SettledSilence> settled_silences;
 
   /// The earliest time at which a pump that this one has compared may have stored the state.
   WallTime find_first_order_time() const;
+  /// Returns null if there is none for the order that revoked `id`.
+  const SettledSilence* find_settled_silence(NodeId id) const;
 };
 
 /// Returns `table` with the controllers and contacts of `snapshot` that it has lost.

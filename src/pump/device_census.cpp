@@ -33,14 +33,20 @@ bool DeviceCensus::is_heard(NodeId id) const {
   return reporter && is_counted(id, *reporter);
 }
 
-std::uint32_t DeviceCensus::compute_unheard_hash(const ConfirmationTable& own_table) const {
-  std::uint32_t hash = 0;
+std::vector<NodeId> DeviceCensus::list_unheard_ids(const ConfirmationTable& own_table) const {
+  std::vector<NodeId> ids;
   for (const NodeId id : expected_ids_) {
     // is_counted() is true for every unrevoked id of the site list.
     if (!heard_devices_.get_reporters().find_pump(id) && id != own_id_ &&
         find_table_entry(own_table, id) == nullptr && !revocations_.is_revoked(id))
-      hash += hash_device_id(id);
+      ids.push_back(id);
   }
+  return ids;
+}
+
+std::uint32_t DeviceCensus::compute_unheard_hash(const ConfirmationTable& own_table) const {
+  std::uint32_t hash = 0;
+  for (const NodeId id : list_unheard_ids(own_table)) hash += hash_device_id(id);
   return hash;
 }
 

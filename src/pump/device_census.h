@@ -28,6 +28,8 @@ class DeviceCensus {
   std::uint32_t get_hash(const ConfirmationTable& own_table);
   /// The controllers that the site list gives to some pump, ascending.
   void set_expected_ids(std::vector<NodeId> ids) { expected_ids_ = std::move(ids); }
+  /// Returns the unrevoked ones of those that the census lacks.
+  std::vector<NodeId> list_unheard_ids(const ConfirmationTable& own_table) const;
   /// Returns what the expected ids that the census lacks would add to its hash. So a pump that has
   /// all tables can tell that it knows every device of one that has not received them yet.
   std::uint32_t compute_unheard_hash(const ConfirmationTable& own_table) const;

@@ -30,6 +30,11 @@ constexpr Duration compute_time_tolerance(Duration age) {
   return 1s + std::max(age, Duration{}) / 1000;
 }
 
+/// How often a pump tries to settle who was silent before an order, and how many it keeps, which
+/// fit in one reply of the local socket.
+inline constexpr Duration kSettleInterval = 10s;
+inline constexpr std::size_t kMaxSettledIdCount = 4000;
+
 /// Flat batteries do not explain a larger share of silent controllers. They may be behind a
 /// partition.
 inline constexpr std::size_t kRegionalSilencePercent = 2;

@@ -55,17 +55,9 @@ bool is_silent_for_all(std::span<const Listener> listeners, NodeId pump_id) {
   });
 }
 
-}  // namespace
-
-bool SilenceProof::was_silent(NodeId pump_id, const TableEntry& entry) const {
-  const auto limit = silence_limits.find(pump_id);
-  if (limit == silence_limits.end()) return is_informed(pump_id);
-  return !entry.is_confirmed() && entry.get_last_seen_time() < limit->second;
-}
-
-SilenceProof prove_silence(const ContactSnapshot& snapshot,
-                           std::span<const PumpReport* const> reports,
-                           std::span<const NodeId> revoked_ids) {
+SilenceProof prove_from_snapshots(const ContactSnapshot& snapshot,
+                                  std::span<const PumpReport* const> reports,
+                                  std::span<const NodeId> revoked_ids) {
   const std::optional<WallTime> order_time = find_order_time(snapshot, revoked_ids);
   if (!order_time) return {};
   const std::vector<Listener> listeners = list_listeners(snapshot, reports, *order_time);
@@ -111,6 +103,59 @@ SilenceProof prove_silence(const ContactSnapshot& snapshot,
         std::chrono::ceil<WallTime::duration>(age + compute_time_tolerance(age));
   }
   return proof;
+}
+
+}  // namespace
+
+bool SilenceProof::was_silent(NodeId pump_id, const TableEntry& entry) const {
+  if (settled_ids && !std::ranges::binary_search(*settled_ids, entry.id)) return false;
+  const auto limit = silence_limits.find(pump_id);
+  if (limit == silence_limits.end()) return is_informed(pump_id);
+  return !entry.is_confirmed() && entry.get_last_seen_time() < limit->second;
+}
+
+SilenceProof prove_silence(const ContactSnapshot& snapshot,
+                           std::span<const PumpReport* const> reports,
+                           std::span<const NodeId> revoked_ids) {
+  SilenceProof direct_proof = prove_from_snapshots(snapshot, reports, revoked_ids);
+  if (revoked_ids.empty() || !direct_proof.silence_limits.empty()) return direct_proof;
+  SilenceProof proof = prove_from_snapshots(snapshot, reports, {});
+  for (const NodeId id : revoked_ids) {
+    const ContactSnapshot::SettledSilence* silence = snapshot.find_settled_silence(id);
+    const auto has_listened = [silence](const auto& limit) {
+      return std::ranges::binary_search(silence->listener_ids, limit.first);
+    };
+    if (silence == nullptr || proof.silence_limits.empty() ||
+        !std::ranges::all_of(proof.silence_limits, has_listened))
+      return direct_proof;
+    if (!proof.settled_ids) proof.settled_ids = silence->silent_ids;
+    std::erase_if(*proof.settled_ids, [silence](NodeId device) {
+      return !std::ranges::binary_search(silence->silent_ids, device);
+    });
+  }
+  return proof;
+}
+
+std::optional<ContactSnapshot::SettledSilence> settle_silence(
+    const ContactSnapshot& snapshot, std::span<const PumpReport* const> reports,
+    const ContactSnapshot::Revocation& revocation, std::span<const NodeId> unheard_ids) {
+  const SilenceProof proof = prove_from_snapshots(snapshot, reports, revocation.ids);
+  if (!proof.is_complete || proof.silence_limits.empty()) return std::nullopt;
+  std::set<NodeId> ids = proof.silent_pump_ids;
+  ids.insert(unheard_ids.begin(), unheard_ids.end());
+  for (const bool is_adding : {true, false}) {
+    for (const PumpReport* report : reports) {
+      for (const TableEntry& entry : report->controllers) {
+        const bool was_silent = proof.was_silent(report->pump_id, entry);
+        if (is_adding && was_silent) ids.insert(entry.id);
+        if (!is_adding && !was_silent) ids.erase(entry.id);
+      }
+    }
+  }
+  ContactSnapshot::SettledSilence silence{revocation.ids, {ids.begin(), ids.end()}};
+  silence.silent_ids.resize(std::min(ids.size(), kMaxSettledIdCount));
+  for (const auto& [id, limit] : proof.silence_limits) silence.listener_ids.push_back(id);
+  return silence;
 }
 
 }  // namespace fieldmesh

@@ -19,6 +19,8 @@ struct SilenceProof {
   std::set<NodeId> silent_pump_ids;
   /// No pump has contacts that are unknown.
   bool is_complete = false;
+  /// If set, the rest is about a later order, and only these were also silent before the asked one.
+  std::optional<std::vector<NodeId>> settled_ids;
 
   /// True if no controller was heard by `pump_id` but those that its table shows.
   bool is_informed(NodeId pump_id) const {
@@ -32,5 +34,11 @@ struct SilenceProof {
 SilenceProof prove_silence(const ContactSnapshot& snapshot,
                            std::span<const PumpReport* const> reports,
                            std::span<const NodeId> revoked_ids);
+
+/// Returns nullopt unless the proof for `revocation` is complete. `unheard_ids` are listed devices
+/// that no pump has heard.
+std::optional<ContactSnapshot::SettledSilence> settle_silence(
+    const ContactSnapshot& snapshot, std::span<const PumpReport* const> reports,
+    const ContactSnapshot::Revocation& revocation, std::span<const NodeId> unheard_ids);
 
 }  // namespace fieldmesh

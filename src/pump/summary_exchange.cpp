@@ -367,6 +367,27 @@ void SummaryExchange::refine_order_times() {
     freshness_.challenge_pump(id, get_time(), /*needs_echo=*/true);
 }
 
+void SummaryExchange::settle_silences() {
+  const std::optional<ContactSnapshot>& snapshot = contacts_.get_snapshot();
+  const Instant settled_at = contacts_.get_settle_time();
+  const auto is_heard = [&](const auto& entry) {
+    const PumpReport& report = entry.second.report;
+    return report.digest != snapshot->digest || report.heard_at >= settled_at;
+  };
+  if (!snapshot || get_time() < std::max(settle_at_, settled_at) ||
+      !std::ranges::all_of(peers_, is_heard))
+    return;
+  settle_at_ = get_time() + kSettleInterval;
+  for (const ContactSnapshot::Revocation& revocation : snapshot->revocations) {
+    if (revocation.ids.empty() || snapshot->find_settled_silence(revocation.ids.front()) != nullptr)
+      continue;
+    refresh_reports();
+    if (auto silence = settle_silence(*snapshot, list_reports(), revocation,
+                                      census_.list_unheard_ids(publisher_.get_table())))
+      contacts_.add_settled_silence(*std::move(silence));
+  }
+}
+
 void SummaryExchange::update_contacts() {
   freshness_.run_timers();
   const Instant overdue_before = get_time() - 2 * freshness_.get_timeout();
@@ -430,6 +451,7 @@ void SummaryExchange::run_timers() {
       update_contacts();
       check_missing_devices();
     }
+    settle_silences();
   }
   publisher_.run_timers();
   if (get_time() >= wake_at_) wake_paths();

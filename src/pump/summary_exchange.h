@@ -108,6 +108,8 @@ class SummaryExchange final : private OverlayListener {
   void copy_contact(PumpReport& report);
   /// Challenges the pumps whose time of the order is inexact, if an exact one could prove silence.
   void refine_order_times();
+  /// Saves who was silent before each revocation, once no heal can change that.
+  void settle_silences();
   void update_contacts();
   /// Repeats until every pump has completed the new state.
   void wake_paths();
@@ -130,6 +132,7 @@ class SummaryExchange final : private OverlayListener {
   ConfirmationTable named_devices_;
   std::size_t own_id_count_ = 0;
   Instant check_at_{};
+  Instant settle_at_{};
   Instant wake_at_ = kNever;
   /// Set until the pumps that have not shown the new state have been challenged.
   std::optional<Instant> state_changed_at_;

@@ -79,7 +79,7 @@ void SummaryPublisher::update_progress() {
   if (std::exchange(confirmed_count_, count) != count) confirmed_at_ = now;
   is_result_due_ = is_progress_due_ = false;
   const std::vector<NodeId>& awaited_ids = confirmations_.get_awaited_ids();
-  if (!contacts_.has_new_state() || awaited_ids.size() > kMaxStragglerCount) return;
+  if (awaited_ids.size() > kMaxStragglerCount) return;
   is_result_due_ =
       !has_published_result_ && std::ranges::all_of(awaited_ids, farm_.is_confirmed_elsewhere);
   if (now < confirmed_at_ + get_stable_time() ||
@@ -87,12 +87,14 @@ void SummaryPublisher::update_progress() {
     return;
   const auto is_new_confirmation = [this](const TableEntry& entry) {
     const TableEntry* published = find_table_entry(published_table_.value(), entry.id);
-    return entry.is_confirmed() && (published == nullptr || !published->is_confirmed()) &&
-           !farm_.is_confirmed_elsewhere(entry.id);
+    // Without an order, nobody waits for a new controller.
+    const bool is_awaited =
+        published != nullptr ? !published->is_confirmed() : contacts_.has_new_state();
+    return entry.is_confirmed() && is_awaited && !farm_.is_confirmed_elsewhere(entry.id);
   };
-  is_progress_due_ =
-      !published_table_ || (outdated_since_ && change_size_ <= kMaxInlineChangeBytes &&
-                            std::ranges::any_of(table_, is_new_confirmation));
+  is_progress_due_ = published_table_ ? outdated_since_ && change_size_ <= kMaxInlineChangeBytes &&
+                                            std::ranges::any_of(table_, is_new_confirmation)
+                                      : contacts_.has_new_state();
 }
 
 void SummaryPublisher::refresh_status() {
@@ -124,7 +126,9 @@ bool SummaryPublisher::is_routine_due() const {
   if (now >= routine_at_ + pump_count * kHeartbeatIntervalPerPump ||
       (outdated_since_ && now >= *outdated_since_ + compute_max_table_delay(pump_count)))
     return true;
-  if (!is_table_due() && !is_status_due_) return false;
+  // The first summaries of many pumps are a round too.
+  if ((!is_table_due() && !is_status_due_) || (!base_ && pump_count > kFreeRoutineCount))
+    return false;
   // The first condition waits for the end of a round, and the second gives each pump its turn.
   const Duration interval = kRoutineFrameTimesPerPump * context_.network.get_frame_time();
   return freshness_.count_active_pumps(now - kFreeRoutineCount * interval) <= kFreeRoutineCount &&
@@ -190,6 +194,7 @@ void SummaryPublisher::attach_table(const Reasons& reasons) {
   // The next rotation's result should be short, but this one must not wait for an attachment.
   const std::size_t max_size =
       is_awaited || is_counting ? kMaxInlineChangeBytes : kMaxStableChangeBytes;
+  encoder_.prefer_listed_table(table_, summary_);
   ByteVector& changes = summary_.table_changes;
   changes = encoder_.encode_changes(table_);
   if (changes.size() > max_size && (is_awaited || (reasons.is_routine && is_table_due()))) {
@@ -212,7 +217,7 @@ void SummaryPublisher::attach_table(const Reasons& reasons) {
 
 void SummaryPublisher::attach_status(const Reasons& reasons) {
   const PumpStatus status = build_status();
-  if ((reasons.is_routine || !base_) && std::exchange(is_status_due_, false)) {
+  if (reasons.is_routine && std::exchange(is_status_due_, false)) {
     status_ = status;
     summary_.status = overlay_.get_attachments().add_content(encode_pump_status(status_));
   }

@@ -4,6 +4,17 @@
 
 namespace fieldmesh {
 
+void TableEncoder::prefer_listed_table(const ConfirmationTable& table, Summary& summary) {
+  const std::size_t size = encode_table_changes(listed_table_, table).size();
+  if (listed_table_.empty() || size > kMaxInlineChangeBytes ||
+      size + kMaxStableChangeBytes >= encode_changes(table).size())
+    return;
+  base_table_ = patched_table_ = listed_table_;
+  base_changed_at_ = patch_changed_at_ = std::nullopt;
+  summary.table = attachments_.add_content(encode_table_changes({}, listed_table_));
+  summary.table_patch = {};
+}
+
 void TableEncoder::replace_attachments(const ConfirmationTable& table, Summary& summary,
                                        Instant now) {
   // Most unconfirmed controllers soon confirm. While they fit in one fragment, it lists them.

@@ -16,6 +16,9 @@ class TableEncoder {
   ByteVector encode_changes(const ConfirmationTable& table) const {
     return encode_table_changes(patched_table_, table);
   }
+  /// Makes the listed table the only attachment, if that shortens the changes to `table`. The other
+  /// pumps compute it, so it takes no transfer.
+  void prefer_listed_table(const ConfirmationTable& table, Summary& summary);
   /// Sets Summary::table and `table_patch` to ones that leave few changes to `table`.
   void replace_attachments(const ConfirmationTable& table, Summary& summary, Instant now);
   /// Returns nullopt if the other pumps have the attachments, which they do if those are from

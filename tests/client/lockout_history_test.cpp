@@ -106,6 +106,26 @@ TEST_F(LockoutHistoryTest, NamedQuestionIsAboutTheOrderThatRevokedItsDevice) {
   EXPECT_EQ(wait_for_answer({kStolenController}), "All reachable");
 }
 
+TEST_F(LockoutHistoryTest, NamedQuestionKeepsItsAnswerAfterARestartAndALaterOrder) {
+  get_controller(101).is_running = false;
+  farm.run_for(80s);
+  get_controller(102).partition = 1;
+  farm.submit_revocation(kStolenController, farm.get_pump(1));
+  farm.run_for(100s);
+  for (const std::uint32_t id : {1, 3}) {
+    farm.get_pump(id).stop_daemon();
+    farm.get_pump(id).start_daemon();
+  }
+  farm.run_for(100s);
+  farm.submit_revocation(NodeId{901}, farm.get_pump(2));
+  farm.run_for(2s);
+  EXPECT_EQ(wait_for_answer(), "All reachable");
+  EXPECT_EQ(wait_for_answer({kStolenController}), "Not yet");
+
+  get_controller(102).partition = 0;
+  EXPECT_EQ(wait_for_answer({kStolenController}), "All reachable");
+}
+
 TEST_F(LockoutHistoryTest, OrderThatCrossesAHealExcusesNoControllerOfThePump) {
   ModelController& receiver = farm.add_controller(1);
   farm.run_for(10s);

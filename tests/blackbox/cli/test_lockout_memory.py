@@ -136,6 +136,20 @@ def test_contacts_at_an_order_outlast_a_restart_unless_their_file_is_damaged(spa
     assert read_listening_start(directory) == (None, None)
 
 
+def test_settled_silence_outlasts_a_restart_and_a_later_order(spare_farm):
+    path = Path(spare_farm.directory) / "mesh/nodes/1/contacts.json"
+    spare_farm.revoke_device(12)
+    wait_until(path.exists)
+    spare_farm.run_command("cluster stop 1")
+    document = json.loads(path.read_text())
+    silence = [[900], [5, 7], [1, 2]]
+    path.write_text(json.dumps(document | {"settled_silences": [silence]}))
+    spare_farm.run_command("cluster start 1")
+    spare_farm.revoke_device(11)
+    wait_until(lambda: json.loads(path.read_text())["state_digest"] != document["state_digest"])
+    assert silence in json.loads(path.read_text())["settled_silences"]
+
+
 def test_failed_write_of_the_contacts_is_retried(spare_farm):
     directory = Path(spare_farm.directory) / "mesh/nodes/1"
     path = directory / "contacts.json"
