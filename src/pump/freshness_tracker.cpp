@@ -77,10 +77,16 @@ int FreshnessTracker::count_active_pumps(Instant time) const {
   }));
 }
 
+Duration FreshnessTracker::get_round_time() const {
+  return get_pump_count() * kLinkSegmentFrameTimes * context_.network.get_frame_time();
+}
+
 EchoRules FreshnessTracker::get_echo_rules() const {
   const Duration timeout = get_timeout();
-  // A backlog makes the samples late, and a refinement would lengthen it.
-  return {get_time(), timeout, has_backlog() ? Duration::max() : timeout / 2};
+  // A refinement would delay a round of other records, and the rest of that gives better samples.
+  const bool is_busy =
+      has_backlog() || count_active_pumps(get_time() - get_round_time()) > kFreeRoutineCount;
+  return {get_time(), timeout, is_busy ? Duration::max() : timeout / 2};
 }
 
 bool FreshnessTracker::is_record_due() const {
@@ -92,8 +98,7 @@ bool FreshnessTracker::is_record_due() const {
 bool FreshnessTracker::is_discovering() const {
   const Instant now = get_time();
   const int pump_count = get_pump_count();
-  const Duration round_time =
-      pump_count * kLinkSegmentFrameTimes * context_.network.get_frame_time();
+  const Duration round_time = get_round_time();
   const auto has_summary = [](const auto& entry) { return entry.second.version != 0; };
   if (discovered_at_ > now - std::max(pump_count * kDiscoveryTimePerPump, round_time / 2) &&
       std::ranges::count_if(peers_, has_summary) + 1 < pump_count)

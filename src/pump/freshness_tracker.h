@@ -96,6 +96,8 @@ class FreshnessTracker {
   /// A later summary replaces an earlier one at the relays, so each repeats a roll call for a
   /// while.
   bool is_roll_call_open() const { return get_time() < roll_call_until_; }
+  /// The time that a link takes for one frame from each pump.
+  Duration get_round_time() const;
   EchoRules get_echo_rules() const;
   void start_challenge(Peer& peer, bool needs_echo);
   void expect_all_pumps();

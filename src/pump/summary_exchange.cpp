@@ -399,8 +399,10 @@ void SummaryExchange::update_contacts() {
     refine_order_times();
   }
   for (auto& [id, peer] : peers_) {
-    // Stolen pumps may withhold the summary, or the pump may have failed.
-    if (is_state_overdue && peer.report.digest != context_.revocations.get_state().digest)
+    // Stolen pumps may withhold the summary, or the pump may have failed. A roll call that it has
+    // not answered shows the same.
+    if (is_state_overdue && !freshness_.find_silence_start(id) &&
+        peer.report.digest != context_.revocations.get_state().digest)
       freshness_.challenge_pump(id, get_time());
     const PumpContact& contact = freshness_.get_contact(id);
     const bool has_changed = contact.unreachable_since !=

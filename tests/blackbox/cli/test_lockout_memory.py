@@ -145,7 +145,7 @@ def test_settled_silence_outlasts_a_restart_and_a_later_order(spare_farm):
     silence = [[900], [5, 7], [1, 2]]
     path.write_text(json.dumps(document | {"settled_silences": [silence]}))
     spare_farm.run_command("cluster start 1")
-    spare_farm.revoke_device(11)
+    spare_farm.revoke_device(SPARE)
     wait_until(lambda: json.loads(path.read_text())["state_digest"] != document["state_digest"])
     assert silence in json.loads(path.read_text())["settled_silences"]
 
