@@ -286,6 +286,19 @@ TEST_F(FailoverTest, FlappingLongRouteToADeadOwnerDrawsFewSegments) {
   EXPECT_EQ(pump.read_numbers(), make_numbers(0, 22));
 }
 
+TEST_F(FailoverTest, BootWithAnAdvertisedButSilentOwnerPreparesTheSessionOnlyForAMessage) {
+  path.silent_ids = {kPumpId};
+  controller.restart_node();
+  path.history.clear();
+  run_for(70s);
+  EXPECT_EQ(path.count_segments(SegmentType::kHelloReply), 0U);
+  controller.send_messages(1);
+  run_for(2s);
+  EXPECT_EQ(path.count_segments(SegmentType::kHelloReply), 1U);
+  run_for(15s);
+  EXPECT_EQ(standby.read_numbers(MessageKind::kStandby), make_numbers(0, 1));
+}
+
 TEST_F(FailoverTest, StandbyThatRestartsAfterTheEarlyHandshakeGetsAnother) {
   path.silent_ids = {kPumpId};
   send_readings(1);

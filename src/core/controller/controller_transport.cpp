@@ -193,7 +193,8 @@ void ControllerTransport::check_failover() {
   const bool is_range_open = session_.is_open() && ranges_.is_range_open();
   const bool is_idle = session_.is_open() && ranges_.is_idle();
   failover_.update_state({.unreachable_since = unreachable_since_,
-                          .is_answer_due = !is_idle || outbox_.get_queued_count() > 0,
+                          .is_answer_due = !is_idle,
+                          .has_queued_message = outbox_.get_queued_count() > 0,
                           .has_caught_up = is_range_open && outbox_.get_pump_position() >=
                                                                 outbox_.get_range().first_queued,
                           .is_valve_open = valve_.get_close_time().has_value(),

@@ -51,10 +51,12 @@ void FailoverDetector::update_state(const OwnerState& owner) {
   const bool needs_probes = !standbys_.empty() && (is_active_ || owner.is_valve_open);
   const Instant first_probe_at = needs_probes ? answered_at_ + kMaxOpenValveSilence : kNever;
   if (probe_at_ == kNever || probe_at_ < first_probe_at) probe_at_ = first_probe_at;
-  const bool is_silent = owner.unreachable_since || owner.is_answer_due || now >= first_probe_at;
+  const bool is_silent = owner.unreachable_since || owner.is_answer_due ||
+                         owner.has_queued_message || now >= first_probe_at;
   if (is_active_ || standbys_.empty() || !is_silent) silent_since_.reset();
   if (!is_active_ && !standbys_.empty() && is_silent && !silent_since_) silent_since_ = now;
   has_route_ = !owner.unreachable_since;
+  has_queued_message_ = owner.has_queued_message;
   track_standbys();
   timeout_at_ = compute_timeout(owner);
   if (now < timeout_at_) return;
@@ -85,8 +87,11 @@ Instant FailoverDetector::get_deadline() const {
 }
 
 Instant FailoverDetector::get_expectation_time() const {
-  // A recovering owner is probably just busy with the handshakes and backlogs of its controllers.
-  if (!silent_since_ || timeout_at_ == kNever || (is_recovering_ && has_route_)) return kNever;
+  // A recovering owner is probably just busy with the handshakes of its idle controllers.
+  if (!silent_since_ || timeout_at_ == kNever ||
+      (is_recovering_ && has_route_ && !has_queued_message_)) {
+    return kNever;
+  }
   // Congestion explains a silence of some round trips, but no lost route.
   const Duration timeout = timeout_at_ - *silent_since_;
   return *silent_since_ + (has_route_ ? timeout * 2 / 3 : timeout / 3);
@@ -124,7 +129,7 @@ Instant FailoverDetector::compute_timeout(const OwnerState& owner) const {
       owner.round_trip -
       2 * (network.get_receipt_delay() + network.estimate_round_trip(context_.pump_id));
   const Instant answered_by =
-      is_recovering_ ? earliest + kRecoveryAllowance
+      is_recovering_ ? *silent_since_ + kFailoverTimeout + kRecoveryAllowance
                      : *silent_since_ + std::max(kSilentRoundTripCount * owner.round_trip,
                                                  kSilentQueueingDelayCount * queueing_delay);
   if (!owner.unreachable_since) return std::max(earliest, answered_by);

@@ -14,6 +14,7 @@ class FailoverDetector {
     std::optional<Instant> unreachable_since;
     /// A handshake, a page or a message waits for its answer.
     bool is_answer_due = false;
+    bool has_queued_message = false;
     /// The owner has every completed message.
     bool has_caught_up = false;
     bool is_valve_open = false;
@@ -67,6 +68,7 @@ class FailoverDetector {
   std::uint32_t answer_count_ = 0;
   bool is_active_ = false;
   bool has_route_ = false;
+  bool has_queued_message_ = false;
   /// The owner has not answered since the boot, a move or an outage of all standbys.
   bool is_recovering_ = true;
 };
