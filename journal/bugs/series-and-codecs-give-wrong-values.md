@@ -14,12 +14,12 @@
 without the site list. `payload_codec.cpp` inherits a unit while decoding, takes the first matching field, and rounds too early and relative to the result.
 
 **Fix.** A series selects with the predicate of `/readings`, and [then samples](../series-sampling.md). A codec file is resolved against the site list with the code of a block command,
-and a codec or field that can never match is an error. Units are fixed at that time. A merged export decodes with the file of each reading's pump. A float is widened to its shortest
+and a field that can never match is an error. Units are fixed at that time. A merged export decodes with the file of each reading's pump. A float is widened to its shortest
 decimal, and a value is rounded to 14 digits of its larger operand.
 
 Three leads were real too: a sensor that alternates between payloads lost one from a sampled chart, a field named `site` repeated a CSV column's name, and an export without a site list gave a
 block's readings the default codec. An LPP field with only `add` keeps its type's unit, because a calibration is its usual purpose.
 
-**Cost.** A file with an unknown block or an unused codec, which 0.4.0 took, now raises `codecs_unusable` and stops `export`. A series of up to a day reads three times the rows.
+**Cost.** A file with an unknown block or an unused codec, which 0.4.0 took, now raises `codecs_unusable`, and [stays in use](site-list-change-disables-codecs.md). A series of up to a day reads three times the rows.
 
 **Test.** `test_values.py` and `codec_test.cpp`.

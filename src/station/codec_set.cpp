@@ -158,14 +158,26 @@ class CodecSet::BlockResolver {
     if (names_.size() > kMaxCodecBlockCount)
       throw ServiceError(kBadRequest, "the file names over {} blocks", kMaxCodecBlockCount);
     const auto samples = client::select_group_sites(name, samples_[fold_lookup_name(name)]);
-    // All sites give the better message.
     if (!samples) {
-      throw ServiceError(kBadRequest, "{}",
-                         client::select_group_sites(name, sites_.get_sites()).error().message);
+      // All sites give the better message.
+      if (!error_) error_ = client::select_group_sites(name, sites_.get_sites()).error().message;
+      return {};
     }
     std::vector<NodeId> ids;
     for (const Site* sample : *samples)
       std::ranges::copy(std::exchange(devices_[sample->block], {}), std::back_inserter(ids));
+    return ids;
+  }
+
+  /// Describes the first name of take_devices() that is no block.
+  const std::optional<std::string>& get_error() const { return error_; }
+
+  /// Returns the devices of each block that take_devices() has not returned.
+  std::vector<NodeId> list_remaining_devices() const {
+    std::vector<NodeId> ids;
+    for (const auto& [block, devices] : devices_) {
+      if (!block.empty()) std::ranges::copy(devices, std::back_inserter(ids));
+    }
     return ids;
   }
 
@@ -182,6 +194,7 @@ class CodecSet::BlockResolver {
 
   const SiteIndex& sites_;
   std::set<std::string> names_;
+  std::optional<std::string> error_;
   /// By the block's spelling in the site list.
   std::unordered_map<std::string, std::vector<NodeId>> devices_;
   /// One site of each spelling, by fold_lookup_name().
@@ -195,7 +208,8 @@ CodecSet::CodecSet(std::string_view text, const SiteIndex& sites) {
   for (std::size_t number = 1; const CodecJson& json : get_codec_list(document, "codecs")) {
     try {
       add_codec(parse_codec(json));
-      select_controllers(json, sites, blocks);
+      if (const auto warning = select_controllers(json, sites, blocks); warning && !warning_)
+        warning_ = fmt::format("codec {}: {}", number, *warning);
     } catch (const ServiceError& error) {
       throw ServiceError(kBadRequest, "codec {}: {}", number, error.what());
     }
@@ -216,8 +230,9 @@ void CodecSet::add_codec(PayloadCodec codec) {
   codecs_.push_back(std::move(codec));
 }
 
-void CodecSet::select_controllers(const CodecJson& json, const SiteIndex& sites,
-                                  BlockResolver& blocks) {
+std::optional<std::string> CodecSet::select_controllers(const CodecJson& json,
+                                                        const SiteIndex& sites,
+                                                        BlockResolver& blocks) {
   std::vector<NodeId> ids;
   for (const CodecJson& value : get_codec_list(json, "controllers")) {
     const auto id = static_cast<NodeId>(convert_codec_integer(value, "a controller", kMaxNodeId));
@@ -235,23 +250,25 @@ void CodecSet::select_controllers(const CodecJson& json, const SiteIndex& sites,
     }
     if (has_sites) std::ranges::copy(blocks.take_devices(block), std::back_inserter(ids));
   }
-  if (has_unresolved_blocks_) return;  // Any other controller may be in an earlier codec's block.
-  if (default_index_) {
-    throw ServiceError(kBadRequest, "it is never used, because codec {} selects all controllers",
-                       *default_index_ + 1);
-  }
+  if (default_index_) return "it is never used, because an earlier codec selects all controllers";
   const std::size_t selected_count = codec_indexes_.size();
   for (const NodeId id : ids) codec_indexes_.try_emplace(id, codecs_.size() - 1);
   if (json.contains("blocks") && !has_sites) {
-    has_unresolved_blocks_ = true;
+    // Any other controller may be in one of these blocks.
     default_index_ = codecs_.size();
     codecs_.push_back({.error = "without a site list, the controller's block is unknown"});
-  } else if (!json.contains("blocks") && !json.contains("controllers")) {
-    default_index_ = codecs_.size() - 1;
-  } else if (codec_indexes_.size() == selected_count) {
-    throw ServiceError(kBadRequest,
-                       "it is never used, because earlier codecs select all of its controllers");
+    return "its blocks need a site list";
   }
+  if (!json.contains("blocks") && !json.contains("controllers")) {
+    default_index_ = codecs_.size() - 1;
+    if (!blocks.get_error()) return std::nullopt;
+    // The missing block may have been renamed to any that the file does not name.
+    for (const NodeId id : blocks.list_remaining_devices())
+      codec_indexes_.try_emplace(id, codecs_.size());
+    codecs_.push_back({.error = "the codec file names a block that the site list lacks"});
+  }
+  if (blocks.get_error() || codec_indexes_.size() > selected_count) return blocks.get_error();
+  return "it is never used, because earlier codecs select all of its controllers";
 }
 
 void CodecSet::check_lpp_units() const {
@@ -313,6 +330,8 @@ CodecCache::Snapshot CodecCache::get_snapshot() {
     text_ = unwrap_result(read_file(path_, kMaxCodecFileBytes));
     if (text_ == previous_text && !has_new_sites) return snapshot_;
     snapshot_ = {std::make_shared<CodecSet>(*text_, *sites_)};
+    if (const auto& warning = snapshot_.codecs->get_warning())
+      snapshot_.error = fmt::format("cannot use all of {}: {}", path_.native(), *warning);
     valid_text_ = text_;
   } catch (const ServiceError& exception) {
     snapshot_.error = fmt::format("cannot use {}: {}", path_.native(), exception.what());

@@ -13,13 +13,14 @@ using CodecColumn = std::pair<std::string, std::string>;
 class CodecSet {
  public:
   CodecSet() = default;
-  /// Resolves the blocks in `sites`. Throws ServiceError on bad input, and for a codec or field
-  /// that can never match. Its time is linear in the size of `text`.
+  /// Resolves the blocks in `sites`. Throws ServiceError on bad input, and for a field that can
+  /// never match. Its time is linear in the size of `text`.
   CodecSet(std::string_view text, const SiteIndex& sites);
 
   bool is_empty() const { return codecs_.empty(); }
-  /// True if a codec has blocks, but the site list is empty.
-  bool has_unresolved_blocks() const { return has_unresolved_blocks_; }
+  /// Describes the first unknown block or unused codec. A change of the site list can cause either,
+  /// so the other codecs still apply.
+  const std::optional<std::string>& get_warning() const { return warning_; }
   /// Each name is there once.
   const std::vector<CodecColumn>& get_columns() const { return columns_; }
   /// Returns the first codec that selects `controller`, or null.
@@ -33,9 +34,10 @@ class CodecSet {
   class BlockResolver;
 
   void add_codec(PayloadCodec codec);
-  /// Gives the last codec the controllers that `json` selects and no earlier one has.
-  void select_controllers(const nlohmann::json& json, const SiteIndex& sites,
-                          BlockResolver& blocks);
+  /// Gives the last codec the controllers that `json` selects and no earlier one has. Returns a
+  /// warning, if there is one.
+  std::optional<std::string> select_controllers(const nlohmann::json& json, const SiteIndex& sites,
+                                                BlockResolver& blocks);
   /// A declared name may also be that of a Cayenne LPP value that no field renames.
   void check_lpp_units() const;
 
@@ -43,7 +45,7 @@ class CodecSet {
   /// Both are indexes of `codecs_`.
   std::unordered_map<NodeId, std::size_t> codec_indexes_;
   std::optional<std::size_t> default_index_;
-  bool has_unresolved_blocks_ = false;
+  std::optional<std::string> warning_;
   std::vector<CodecColumn> columns_;
   /// By name.
   std::map<std::string, std::string> units_;
@@ -62,7 +64,7 @@ class CodecCache {
   struct Snapshot {
     /// The last valid contents.
     std::shared_ptr<const CodecSet> codecs = std::make_shared<CodecSet>();
-    /// Why the current file is unusable.
+    /// Why the current file, or a part of it, is unusable.
     std::optional<std::string> error;
   };
 

@@ -93,13 +93,14 @@ TEST(CodecTest, BlockIsFoundAsByAValveCommand) {
       {"format": "cayenne_lpp"})";
   EXPECT_EQ(decode_to_text(codecs, "07"), "x=7;");
   const CodecSet set(R"({"codecs": [)" + codecs + "]}", kSites);
+  EXPECT_EQ(set.get_warning(), std::nullopt);
   EXPECT_TRUE(set.find_codec(NodeId{3})->is_cayenne_lpp);
   EXPECT_EQ(set.find_codec(NodeId{4})->fields.at(0).name, "rose");
   EXPECT_EQ(decode_to_text(codecs, "010007", SiteIndex()),
             "without a site list, the controller's block is unknown");
 }
 
-TEST(CodecTest, RefusesWhatCanNeverMatchOrMixesUnits) {
+TEST(CodecTest, ReportsWhatCanNeverMatchOrMixesUnits) {
   const auto make_lpp = [](const std::string& members) {
     return R"({"format": "cayenne_lpp")" + (members.empty() ? "" : ", " + members) + "}";
   };
@@ -110,10 +111,7 @@ TEST(CodecTest, RefusesWhatCanNeverMatchOrMixesUnits) {
   };
   const std::string by_id = R"("controllers": [2])";
   for (const auto& [codecs, expected] : std::vector<std::pair<std::string, const char*>>{
-           {make_lpp(R"("blocks": ["Rose", "Nowhere"])"), "Nowhere"},
            {make_lpp(R"("controllers": [1])"), "1 is not a controller"},
-           {make_lpp("") + "," + make_lpp(by_id), "codec 2: it is never used"},
-           {make_lpp(R"("blocks": ["Côte d’Or"])") + "," + make_lpp(by_id), "never used"},
            {make_field("x", "moisture_1"), "lpp of x"},
            {make_field("x", "humidity_256"), "lpp of x"},
            {make_field("x", "humidity_01"), "lpp of x"},
@@ -124,6 +122,14 @@ TEST(CodecTest, RefusesWhatCanNeverMatchOrMixesUnits) {
            {std::string(400'000, '[') + std::string(400'000, ']'), "must be an object"}}) {
     EXPECT_THAT([&text = codecs] { decode_to_text(text, "00"); },
                 testing::ThrowsMessage<ServiceError>(testing::HasSubstr(expected)));
+  }
+  for (const auto& [codecs, expected] : std::vector<std::pair<std::string, const char*>>{
+           {make_lpp(R"("blocks": ["Côte d’Or", "Nowhere"])"), "Nowhere"},
+           {make_lpp("") + "," + make_lpp(by_id), "codec 2: it is never used"},
+           {make_lpp(R"("blocks": ["Côte d’Or"])") + "," + make_lpp(by_id), "never used"}}) {
+    EXPECT_THAT(CodecSet(R"({"codecs": [)" + codecs + "]}", kSites).get_warning(),
+                testing::Optional(testing::HasSubstr(expected)));
+    EXPECT_EQ(decode_to_text(codecs, "010007"), "digital_input_1=7;");
   }
 }
 

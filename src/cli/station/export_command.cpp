@@ -60,6 +60,10 @@ void warn_of_missing_codecs(const std::vector<PumpDirectory>& directories,
   const auto& sets = codecs.get_codec_sets();
   if (std::ranges::all_of(sets, &CodecSet::is_empty)) return;
   for (std::size_t index = 0; index < sets.size(); ++index) {
+    if (const auto& warning = sets[index]->get_warning()) {
+      std::cerr << fmt::format("warning: cannot use all codecs of {}: {}\n",
+                               directories[index].get_root().native(), *warning);
+    }
     if (!sets[index]->is_empty()) continue;
     std::cerr << fmt::format(
         "warning: {} has no codecs, so its readings have no values; --codecs FILE decodes all\n",

@@ -112,23 +112,63 @@ def test_interfaces_agree_on_values_and_units(station, broker):
         ["1.5", "150", "", ""], ["", "", "678", "0"]]
 
 
-def test_renamed_block_raises_an_alarm_and_keeps_its_codec(station):
-    def get_moisture():
-        return station.get_json("readings")["readings"][0]["values"]["moisture"]["value"]
+def read_moisture(station):
+    """Returns each controller's value or error, on which the API and the export must agree."""
+    values = {
+        reading["controller"]: reading["decode_error"] or reading["values"]["moisture"]["value"]
+        for reading in station.get_json("readings")["readings"]}
+    assert values == {
+        int(row["controller"]): row["decode_error"] or float(row["moisture"])
+        for row in export_rows(station)}
+    return values
 
+
+def test_renamed_block_raises_an_alarm_and_gets_no_other_codec(station):
+    station.mesh.start_nodes(LEAF)
     station.update_site(RELAY, block="North")
     block_codec = {"blocks": ["North"], "fields": [BYTE_FIELD | {"scale": 0.1}]}
     write_codecs(station, block_codec, {"fields": [BYTE_FIELD]})
-    station.deliver_readings(bytes([200]))
+    for controller in (RELAY, LEAF):
+        station.deliver_readings(bytes([200]), source=controller)
     station.start_server()
     assert "codecs_unusable" not in station.get_alarms()
     station.update_site(RELAY, block="Upper")
     assert 'no block "North"' in station.get_alarms()["codecs_unusable"]
-    assert get_moisture() == 20
-    result = station.run_command("export", "--sites", station.site_list_path, expected_status=2)
+    assert read_moisture(station) == {
+        RELAY: "the codec file names a block that the site list lacks", LEAF: 200}
+    result = station.run_command("export", "--sites", station.site_list_path)
     assert 'no block "North"' in result.stderr
-    write_codecs(station, block_codec | {"blocks": ["Upper"]})
+    write_codecs(station, block_codec | {"blocks": ["Upper"]}, {"fields": [BYTE_FIELD]})
     assert "codecs_unusable" not in station.get_alarms()
+    assert read_moisture(station) == {RELAY: 20, LEAF: 200}
+
+
+@pytest.mark.parametrize("selector", [{"blocks": ["Trial"]}, {"controllers": [LEAF]}])
+def test_codec_that_loses_its_controllers_disables_no_other(station, selector):
+    station.mesh.start_nodes(LEAF)
+    station.update_site(RELAY, block="North")
+    station.update_site(LEAF, block="Trial")
+    write_codecs(station, {"blocks": ["North"], "fields": [BYTE_FIELD]},
+                 selector | {"fields": [BYTE_FIELD | {"scale": 2}]})
+    for controller in (RELAY, LEAF):
+        station.deliver_readings(bytes([7]), source=controller)
+    station.start_server()
+    assert read_moisture(station) == {RELAY: 7, LEAF: 14}
+    station.update_site(LEAF, block="North")
+    for _ in ("before a restart", "after it"):
+        assert read_moisture(station) == {RELAY: 7, LEAF: 7}
+        assert "codec 2" in station.get_alarms()["codecs_unusable"]
+        station.stop_server()
+        station.start_server()
+
+
+def test_alarm_of_a_corrected_file_names_the_missing_site_list(station):
+    station.site_list_path.unlink()
+    (station.directory / "codecs.json").write_text("{")
+    station.start_server()
+    assert "not JSON" in station.get_alarms()["codecs_unusable"]
+    write_codecs(station, {"blocks": ["North"], "fields": [BYTE_FIELD]})
+    assert "need a site list" in station.get_alarms()["codecs_unusable"]
 
 
 def test_merged_export_decodes_with_the_file_of_each_pump(station, tmp_path):
