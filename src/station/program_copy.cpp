@@ -91,9 +91,10 @@ void copy_programs(const PumpDirectory& source, const PumpDirectory& target) {
   });
 }
 
-/// A file without programs proves their deletion only if it has a run, or continues the backup.
-/// Version 0.4.0 also created one for a query.
+/// A file without programs proves their deletion only if it records one, has a run, or continues
+/// the backup. Version 0.4.0 recorded none, and also created the file for a query.
 bool has_deleted_programs(const PumpDirectory& previous, const PumpDirectory& backup) {
+  if (!load_deletion_times(previous).empty()) return true;
   bool has_run = false;
   try_store_access([&] {
     has_run = Database(previous.get_program_path(), Database::Access::kReadOnly)

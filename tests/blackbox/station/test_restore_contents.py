@@ -196,6 +196,31 @@ def test_program_that_is_set_after_its_deletion_stays(station, program_backup, t
     assert restore_from(station, tmp_path / "later")["programs"] == ["dawn", "dusk"]
 
 
+def test_later_backup_deletes_the_last_program(station, program_backup, tmp_path):
+    for name in ("dawn", "dusk"):
+        run_program_command(station, "delete", name)
+    station.run_command("backup", tmp_path / "later")
+    stop_nodes(station)
+    station.erase_directory()
+    assert restore_from(station, program_backup)["programs"] == ["dawn", "dusk"]
+    restore_from(station, tmp_path / "later")
+    assert not list_programs(station.directory)
+
+
+def test_deletion_of_every_program_outlasts_a_later_backup(station, program_backup, tmp_path):
+    # The directory that is restored from `program_backup` does not know this boot.
+    station.mesh.stop_node(PUMP)
+    station.mesh.start_nodes(PUMP)
+    station.run_command("backup", tmp_path / "later")
+    stop_nodes(station)
+    station.erase_directory()
+    restore_from(station, program_backup)
+    for name in ("dawn", "dusk"):
+        run_program_command(station, "delete", name)
+    result = restore_from(station, tmp_path / "later")
+    assert (result["programs"], result["omitted_programs"]) == ([], ["dawn", "dusk"])
+
+
 def test_damaged_runs_undo_no_pause(station, program_backup):
     run_program_command(station, "pause", "dawn")
     stop_nodes(station)
