@@ -25,7 +25,8 @@ ValveState infer_observed_state(const ControllerRecord& record, bool is_revoked,
   // After a step back, the end of an opening may have passed. A revoked controller reports none.
   state.is_overdue =
       opening && !is_revoked &&
-      (now > opening->closes_at + kMaxReportDelay || has_stepped_back(record.last_seen_at, now));
+      (now > opening->closes_at + kMaxReportDelay ||
+       has_stepped_back(std::max(record.last_seen_at, observation.observed_at), now));
   // A lost disk or another pump may have held a later command, such as a longer open.
   if (record.is_valve_in_doubt) return state;
   if (observation.version != ValveVersion{}) state.version = observation.version;

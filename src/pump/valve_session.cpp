@@ -95,8 +95,10 @@ bool ValveSession::is_from_outdated_disk(const ValveReport& report) const {
 }
 
 void ValveSession::shift_close_time(WallTime::duration step) {
-  if (!record_ || !record_->valve.opening) return;
+  if (!record_ || !record_->valve.opening || !is_opening_on_own_clock_) return;
   record_->valve.opening->closes_at += step;
+  // A later boot recognizes a step back by this time.
+  record_->valve.observed_at += step;
   writes_.stage_controller(controller_, *record_);
 }
 
@@ -152,6 +154,7 @@ void ValveSession::observe_valve(const ValveStatus& status, const StateDigest& s
     observation.opening = {status.opening->command_id,
                            context_.wall_clock.get_wall_time() +
                                std::chrono::ceil<WallTime::duration>(status.opening->remaining)};
+    is_opening_on_own_clock_ = true;
   }
   // Under an earlier state, the controller may yet move to a pump that opens its valve.
   if (state == context_.revocations.get_state().digest && !context_.revocations.has_lost_orders())

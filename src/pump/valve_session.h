@@ -85,6 +85,9 @@ class ValveSession {
   std::uint16_t status_counter_ = 0;
   /// False while the controller's segments may be from before this boot of the pump.
   bool has_live_session_ = false;
+  /// False while the opening's times are from an earlier boot. A step may then only correct a clock
+  /// that this boot has started with, such as that of a host without a battery.
+  bool is_opening_on_own_clock_ = false;
   bool is_query_needed_ = true;
   bool is_close_owed_ = false;
   unsigned query_count_ = 0;
