@@ -26,6 +26,16 @@ void report_alarms(const PumpDirectory& directory, const ActiveAlarms& alarms) {
 
 }  // namespace
 
+AlarmMonitor::AlarmMonitor(StationContext& station) : station_(station) {
+  const std::filesystem::path path = station.directory.get_unpublished_alarm_path();
+  try {
+    saved_lists_ = load_alarm_file(path).value_or(AlarmFile{}).state.value("lists", Json::array());
+    for (const Json& list : saved_lists_) station.unpublished_alarms.push_list(list);
+  } catch (const Json::exception& exception) {
+    spdlog::warn("ignoring the rest of {}: {}", path.native(), exception.what());
+  }
+}
+
 AlarmSnapshot AlarmMonitor::update_alarms() {
   AlarmSnapshot snapshot;
   bool has_node = false;
@@ -41,7 +51,8 @@ AlarmSnapshot AlarmMonitor::update_alarms() {
     snapshot.alarms["station_down"] = {
         "critical", fmt::format("cannot evaluate the alarms: {}", exception.what())};
   }
-  station_.unpublished_alarms.push_snapshot(snapshot);
+  station_.unpublished_alarms.push_list(encode_alarm_snapshot(snapshot));
+  save_unpublished_lists();
   save_snapshot(snapshot);
   if (has_node) report_alarms(station_.directory, snapshot.alarms);
   return snapshot;
@@ -57,6 +68,17 @@ void AlarmMonitor::save_snapshot(const AlarmSnapshot& snapshot) {
   }
   saved_file_.reset();
   if (save_alarm_file(path, file)) saved_file_ = std::move(file);
+}
+
+void AlarmMonitor::save_unpublished_lists() {
+  // A broker that is configured later must not get old lists as news.
+  Json lists = station_.bridge_status.get_value()
+                   ? station_.unpublished_alarms.get_unpublished_lists()
+                   : Json::array();
+  if (lists != saved_lists_ && save_alarm_file(station_.directory.get_unpublished_alarm_path(),
+                                               {.state = {{"lists", lists}}})) {
+    saved_lists_ = std::move(lists);
+  }
 }
 
 void restore_alarms(StationContext& station, ActiveAlarms other_alarms) {

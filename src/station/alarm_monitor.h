@@ -9,15 +9,19 @@ class AlarmMonitor {
  public:
   static constexpr std::chrono::seconds kInterval{3};
 
-  explicit AlarmMonitor(StationContext& station) : station_(station) {}
+  /// Queues the lists that the previous station's broker has not got. Requires that a bridge, if
+  /// there is one, has set its status.
+  explicit AlarmMonitor(StationContext& station);
 
   /// Passes the alarms to their file, the bridge and the node. Call it every kInterval.
   AlarmSnapshot update_alarms();
 
  private:
   void save_snapshot(const AlarmSnapshot& snapshot);
+  void save_unpublished_lists();
 
   StationContext& station_;
+  Json saved_lists_ = Json::array();
   std::optional<AlarmFile> saved_file_;
 };
 

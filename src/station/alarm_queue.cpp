@@ -4,10 +4,9 @@
 
 namespace fieldmesh::station {
 
-void AlarmQueue::push_snapshot(const AlarmSnapshot& snapshot) {
-  Json list = encode_alarm_snapshot(snapshot);
+void AlarmQueue::push_list(Json list) {
   std::vector<std::string> codes;
-  for (const auto& [code, alarm] : snapshot.alarms) codes.push_back(code);
+  for (const Json& alarm : list.at("alarms")) codes.push_back(alarm.at("code"));
   const std::scoped_lock lock(mutex_);
   if (!lists_.empty()) {
     if (lists_.back() == list) return;
@@ -21,6 +20,11 @@ void AlarmQueue::push_snapshot(const AlarmSnapshot& snapshot) {
 Json AlarmQueue::get_oldest_list() const {
   const std::scoped_lock lock(mutex_);
   return lists_.empty() ? Json() : lists_.front();
+}
+
+Json AlarmQueue::get_unpublished_lists() const {
+  const std::scoped_lock lock(mutex_);
+  return is_latest_published_ ? Json::array() : Json(lists_);
 }
 
 void AlarmQueue::mark_published(const Json& list) {

@@ -14,10 +14,13 @@ class AlarmQueue {
   /// Beyond this, the oldest list is dropped.
   static constexpr std::size_t kMaxListCount = 256;
 
-  /// Replaces the latest list if that has been published, or has the same active codes.
-  void push_snapshot(const AlarmSnapshot& snapshot);
-  /// Returns the result of encode_alarm_snapshot(), or null before the first push_snapshot().
+  /// `list` is a result of encode_alarm_snapshot(); throws Json::exception for any other. Replaces
+  /// the latest list if that has been published, or has the same active codes.
+  void push_list(Json list);
+  /// Returns null before the first push_list().
   Json get_oldest_list() const;
+  /// Returns an array, oldest first.
+  Json get_unpublished_lists() const;
   /// Advances past `list`, if that is still the oldest.
   void mark_published(const Json& list);
 

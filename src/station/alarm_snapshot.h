@@ -33,7 +33,7 @@ struct AlarmSnapshot {
 /// Has `alarms` and `unknown_alarms` as in the status, with the critical ones first.
 Json encode_alarm_snapshot(const AlarmSnapshot& snapshot);
 
-/// The contents of alarms.json or alarms.delivered.
+/// The contents of alarms.json, alarms.delivered or alarms.unpublished.
 struct AlarmFile {
   AlarmSnapshot snapshot;
   /// What else the file's writer continues with after a restart.

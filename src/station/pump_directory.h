@@ -21,6 +21,7 @@ class PumpDirectory {
   Path get_scheduler_lock_path() const { return root_ / "programs.lock"; }
   Path get_alarm_path() const { return root_ / "alarms.json"; }
   Path get_delivered_alarm_path() const { return root_ / "alarms.delivered"; }
+  Path get_unpublished_alarm_path() const { return root_ / "alarms.unpublished"; }
   Path get_codec_path() const { return root_ / "codecs.json"; }
   Path get_http_token_path() const { return root_ / "http.token"; }
   Path get_mqtt_token_path() const { return root_ / "mqtt.token"; }

@@ -1,9 +1,11 @@
 """An alarm is cleared only when its cause has ended, and each change is delivered once."""
 
 import json
+import os
 import signal
 import subprocess
 import time
+from unittest.mock import patch
 
 import pytest
 from station.test_alarm_delivery import read_retained_alarms
@@ -106,6 +108,25 @@ def test_only_uptime_ends_the_alarm_of_an_incident(station, run_on_node, is_step
     assert ("irrigation_interrupted" in station.get_alarms()) == is_step
 
 
+@pytest.mark.parametrize("offsets_s", [(0, -3600), (DAY_S, DAY_S), (DAY_S, 0)])
+def test_step_after_a_restart_does_not_hide_an_overdue_valve(station, run_on_node, offsets_s):
+    """The clock has one offset before the restart, the other one after it, and is then right."""
+    clock = FakeClock(station)
+    clock.start_pump()
+    station.deliver_readings(b"first contact")
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration=10s", "--wait")
+    station.mesh.stop_node(RELAY)
+    clock.set_offset(offsets_s[0])
+    time.sleep(3)  # The pump commits the record of the controller.
+    station.mesh.stop_node(PUMP, signal.SIGTERM)
+    clock.set_offset(offsets_s[1])
+    with patch.dict(os.environ, clock.environment):
+        station.mesh.start_nodes(PUMP)
+    clock.set_offset(0)
+    station.start_server()
+    wait_until(lambda: "valve_overdue" in station.get_alarms())
+
+
 def test_alarms_command_does_not_hide_a_stopped_station(station, run_fieldmesh, run_on_node):
     def get_reported_alarms():
         result = run_on_node(PUMP, "farm", "status", "--json", "--sites", station.site_list_path)
@@ -149,7 +170,8 @@ def test_restart_keeps_the_interval_between_changes(station, tmp_path):
     assert log.list_states("replaced_not_revoked") == ["raised"]
 
 
-def test_alarm_that_ends_during_an_outage_of_the_broker_is_published(station, broker):
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_alarm_that_ends_during_an_outage_of_the_broker_is_published(station, broker, has_restart):
     def has_saved_alarm():
         return "codecs_unusable" in (station.directory / "alarms.json").read_text()
 
@@ -165,6 +187,9 @@ def test_alarm_that_ends_during_an_outage_of_the_broker_is_published(station, br
     wait_until(has_saved_alarm)
     codec_path.unlink()
     wait_until(lambda: not has_saved_alarm())
+    if has_restart:
+        station.stop_server(signal.SIGKILL)
+        broker.start_bridge()
     broker.start_server()
     wait_until(lambda: any(b"codecs_unusable" in payload for payload in lists))
     wait_until(lambda: not {"codecs_unusable", "mqtt_down"} & set(read_retained_alarms(broker)))
