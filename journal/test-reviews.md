@@ -360,3 +360,19 @@ changes. No scenario and no scenario checker had changed. "Ordered" marks a chan
 | Update tests, further columns in inserts, the truncated backup, the renamed site, the fuzz seed, the archive of 0.4.0 | As strict or stricter. The remaining files only gain tests. |
 | The authority's wrong clock, with a move of 80 m instead of 20 m | Ordered: a renamed site within 25 m is no move. The assertions are unchanged. |
 | An installer's valve is opened once the pump has heard its controller; the hung installer has a second case | A race in the set-up, and a stricter test. |
+
+## The fixes of alarms, values, settings and the irrigation record
+
+These are model reviews of the test changes from 7f5897c7 to 8acd7216 that concern the station. The reviewer had written none of them.
+
+| Change | Verdict |
+| --- | --- |
+| `OpeningOracle` accepts `restart` if the controller's disk has lost the true end | **Needed, but too wide, and tightened.** Without it, seed 84 (a standby's close) and seed 53 of the extended faults (an elapsed duration) fail on the owner's directory. It now requires an inexact row, an opening from before the lost period, and that no exported directory has the ending command as applied. Seed 157 of the extended faults then failed: a merge said `restart` beside the standby's applied close. The export is fixed. |
+| `OpeningOracle`: other exemptions | **Tightened.** An exact row could have the reason `unknown`; any clock step excused every `opened_at`; and a pump's rollback excused every earlier row, instead of those since the image. The 500 histories pass without these. `unknown` stays allowed for an inexact row, as documented. These seeds also pass without `is_from_outdated_disk()`, so only `OpeningEndTest` covers that. |
+| `ProgramFaultTest`: opens go through the limit, and an end by duration precedes a command of the same tick | Accepted. The first test draws the same faults, and only gains checks. |
+| The expected failure of `restore` becomes `test_later_deletion_and_addition_win_in_any_order` | **Restored:** the old test deleted the only program, and the new one always left two. |
+| The expected failures of alarms, values, blocks, signals, settings and the export become tests | As strict or stricter. Each keeps its trigger, and asserts the right answer instead of the absence of one wrong answer. |
+| `test_oversized_reading_leaves_the_actuator_on` | **Tightened.** It read only the log, and now also the actuator. |
+| `test_released_irrigation.py`, unchanged | **Tightened.** It only counted the rows of the rewritten export. They must now equal those of 0.4.0. |
+| The history of the export's cost test is the watered controller's; new arguments in four C++ tests and two fuzz targets | Stricter, and unchanged in meaning. |
+| The reviewer's own change: [an unknown block or an unused codec](bugs/site-list-change-disables-codecs.md) is a warning | Not reviewed by anybody else. `test_values.py` expects a `decode_error` and an export with a warning, instead of the last valid codec and exit code 2. Three cases of `codec_test.cpp` expect the same messages as warnings. |

@@ -16,6 +16,6 @@
 **Rejected.** Ignoring every end of an opening after a later applied command: a status overtakes the reports, so that would lose the true `restart` and `duration` behind a backlog.
 A flag in a report that has waited: it would be exact, but says nothing about the stored reports of 0.4.0.
 
-**What remains.** A report that waits for a full outbox passes as exact if the command's status was lost for as long. If the controller's disk loses the end of an opening that its pump has not seen either, the end is a `restart`.
+**What remains.** A report that waits for a full outbox passes as exact if the command's status was lost for as long. If the controller's disk loses the end of an opening that no exported directory shows either, the end is a `restart`. A stricter oracle found that a standby's applied close did not count for this; the end is now `unknown` then.
 
 **Tests.** `test_irrigation_export.py`, `OpeningEndTest`, and the oracle of `ProgramFaultTest`.

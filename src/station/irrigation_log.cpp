@@ -132,7 +132,7 @@ class WateringReader {
     } else {
       // A controller that has lost power reports the end only after its next boot.
       watering.is_exact = false;
-      watering.end_reason = describe_inexact_end(open, next);
+      watering.end_reason = describe_inexact_end(open, next, watering.closed_at);
     }
     if (!watering.is_exact) limit_end_by_commands(watering, open);
     return watering;
@@ -163,7 +163,8 @@ class WateringReader {
   }
 
   std::string_view describe_inexact_end(const Command& open,
-                                        const std::optional<StoredReport>& next) {
+                                        const std::optional<StoredReport>& next,
+                                        WallTime latest_end) {
     const ValveOutcome reported =
         next && next->report.command_id == open.id ? next->report.outcome : ValveOutcome::kNone;
     if (reported == ValveOutcome::kAbandoned) return "failsafe";
@@ -171,11 +172,28 @@ class WateringReader {
     const ValveOutcome outcome = get_latest_outcome(open);
     if (outcome == ValveOutcome::kInterrupted ||
         (reported == ValveOutcome::kInterrupted && next->pump != &pump_)) {
-      return "restart";
+      // A controller's disk may have lost the end.
+      return has_other_pump_acted(open, latest_end) ? "unknown" : "restart";
     }
     // The stored outcome does not tell a fail-safe from a close whose report is missing.
     const bool has_ended = next || is_end_of_opening(outcome) || find_next_applied_command(open);
     return !has_ended && is_running(open) ? "running" : "unknown";
+  }
+
+  /// True if only another directory has a command that was applied between `open` and `end`.
+  bool has_other_pump_acted(const Command& open, WallTime end) const {
+    for (const PumpRecords& pump : pumps_) {
+      if (&pump == &pump_) continue;
+      const WateringReader other(pump, pumps_);
+      for (const CommandKey& key :
+           other.list_commands(0, open.destination, {open.created_at, end})) {
+        const std::optional<Command> command = other.find_command(key);
+        if (command && has_been_applied(*command) && command->updated_at <= end &&
+            !find_command(key))
+          return true;
+      }
+    }
+    return false;
   }
 
   /// The pump has learned of the end, or of a later command, only after the opening had ended.

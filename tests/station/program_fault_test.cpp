@@ -339,11 +339,13 @@ class ProgramSimulation : HolderTestbed {
   void roll_back_pump() {
     log_action("pump image");
     PumpImage image{draw_chance(0.2) ? Disk{} : pump.disk, events_, run_, commits_};
-    if (image.disk.pump_store.load_controllers().empty()) image.commits.clear();
+    const bool is_empty = image.disk.pump_store.load_controllers().empty();
+    if (is_empty) image.commits.clear();
+    const Instant lost_since = is_empty ? Instant{} : environment.now;
     image.disk.pump_store.set_disk_full(false);
     const std::size_t count = pump.read_numbers().size();
     if (draw_chance(0.5)) send_close(pump);
-    schedule_repair(300s, [this, image, count, fault_count = ++disk_fault_count_] {
+    schedule_repair(300s, [this, image, count, lost_since, fault_count = ++disk_fault_count_] {
       const MessageNumbers numbers = pump.read_numbers();
       if (fault_count != 1 || disk_fault_count_ != 1 || numbers.size() <= count + 1 ||
           has_failover() || !controller.acknowledged.contains(numbers.back())) {
@@ -353,7 +355,7 @@ class ProgramSimulation : HolderTestbed {
       replace_disk(pump, image.disk);
       events_ = image.events;
       commits_ = image.commits;
-      openings_.record_data_loss(environment.now + kMaxOpenTransit);
+      openings_.record_data_loss(lost_since, environment.now + kMaxOpenTransit);
       // programs.db can be on the same file system. Nothing can reveal a pause that it loses.
       if (!run_.is_stopped && !has_clock_step_ && draw_chance(0.6)) {
         run_ = image.run;
@@ -474,7 +476,7 @@ class ProgramSimulation : HolderTestbed {
       openings_.record_open(id, environment.now, environment.get_wall_time());
     } else if (!close_time) {
       openings_.record_end(environment.now,
-                           is_applied ? "close" : (is_failsafe ? "failsafe" : "duration"));
+                           is_applied ? "close" : (is_failsafe ? "failsafe" : "duration"), id);
     }
     if (is_failsafe || (is_applied && !close_time)) {
       log_action(is_failsafe ? "valve: fail-safe" : "valve: closed");
@@ -518,10 +520,11 @@ class ProgramSimulation : HolderTestbed {
     const std::array directories{
         write_pump_directory(directory_.get_path() / "pump", commits_),
         write_pump_directory(directory_.get_path() / "standby", standby_commits_)};
+    const std::array<const PumpStore*, 2> stores{&pump.disk.pump_store, &standby_.disk.pump_store};
     for (const std::size_t count : {1, 2}) {
       const auto waterings =
           station::query_waterings(std::span(directories).first(count), station::SiteIndex(), {});
-      openings_.check_waterings(waterings, has_clock_step_);
+      openings_.check_waterings(waterings, std::span(stores).first(count), kControllerId);
       EXPECT_TRUE(has_fault_ || std::ranges::all_of(waterings, &station::Watering::is_exact));
     }
   }

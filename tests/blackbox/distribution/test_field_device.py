@@ -81,6 +81,7 @@ def test_oversized_reading_leaves_the_actuator_on(local_mesh, run_on_node, devic
         *device.process.args, "--interval=0.1", stderr=subprocess.PIPE)
     messages = [process.stderr.readline().split(maxsplit=2)[2] for _ in range(5)]
     assert messages[1:] == ["valve open\n"] + ["the reading has 70000 bytes, over 200\n"] * 3
+    assert device.actuator_path.read_text() == "1\n"
 
 
 def test_signal_at_any_line_of_an_open_turns_the_actuator_off(run_on_node, device):

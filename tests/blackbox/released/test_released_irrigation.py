@@ -56,8 +56,9 @@ def assert_released_answers(station, answers):
         assert_same_fields(
             commands[-len(released):], select_fields(released, "message_id", "action", "state")
         )
-    row_count = len(answers["irrigation_export"].splitlines())
-    assert len(actual["irrigation_export"].splitlines()) >= row_count > 1
+    released_rows = answers["irrigation_export"].splitlines()
+    assert len(released_rows) > 1
+    assert actual["irrigation_export"].splitlines()[:len(released_rows)] == released_rows
     station.stop_server()
 
 
