@@ -49,3 +49,4 @@ Most of the rest is the collapse of the routes: in 500 nodes, 0.44 mA over the f
 ## Later
 
 [The air around a pump](air-around-a-pump.md) replaces the pacing of the table above, and starts the handshake before the timeout.
+[The failover of a large cell](failover-of-a-large-cell.md) replaces that pacing, and shares the load between the standbys.
