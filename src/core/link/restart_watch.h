@@ -26,7 +26,11 @@ class RestartWatch {
   std::uint8_t get_age_s(Instant now) const {
     return static_cast<std::uint8_t>(std::min<Duration>(now - restarted_at_, kBootTime) / 1s);
   }
-  bool is_active(Instant now) const { return now < active_until_; }
+  /// True if a neighbour that was last heard at `heard_at` can be the restarted node. That includes
+  /// a later restart, whose warning the nodes on its way hold back for kRelayTime and kHoldTime.
+  bool may_have_restarted(Instant heard_at, Instant now) const {
+    return now < active_until_ && heard_at < active_until_ - kWatchTime + kRelayTime + kHoldTime;
+  }
   /// Returns true once for each radius that the next hops must get.
   bool take_announcement() { return std::exchange(is_announcement_due_, false); }
 

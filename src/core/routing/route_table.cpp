@@ -119,8 +119,14 @@ void RouteTable::select_next_hop(Route& route) {
   NeighborSet candidates = find_feasible(route, route.distance);
   if (!route.requesters.empty()) {
     // The answer to a request must pass through this node even if it arrives over a longer path.
+    // But a far longer one usually leads through the requester. This node would then ask its former
+    // next hop, which would turn around too, and so would each relay up to the pump.
     const NeighborSet newer = find_advertisers(route, get_next(route.distance.get_sequence()));
-    if (!newer.empty()) candidates = newer;
+    const auto answer = find_cheapest(route, newer);
+    const auto current = find_cheapest(route, candidates);
+    if (answer && (!current || get_cost_via(route, *answer) <=
+                                   get_cost_via(route, *current) + kSwitchThreshold))
+      candidates = newer;
   }
   // A route of an earlier epoch may be a revoked node's invention, however cheap it is.
   const Epoch next_epoch{to_underlying(route.distance.get_epoch()) + 1};

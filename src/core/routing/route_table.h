@@ -12,6 +12,9 @@ inline constexpr Cost kWeakLinkCost = 2 * kUnitCost;
 /// An alternate that adds more than this is worse than waiting for the selected next hop.
 inline constexpr Cost kMaxAlternateCost = 3 * kUnitCost;
 
+/// A gain that is worth a route request.
+inline constexpr Cost kSwitchThreshold = 4 * kUnitCost;
+
 /// After a withdrawal, an advert of the same number is no reason for a new link for this long.
 inline constexpr Duration kObsoleteAdvertTime = 16s;
 

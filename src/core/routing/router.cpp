@@ -388,12 +388,13 @@ void Router::verify_next_hops(Instant now, bool queries_all) {
   verify_at_ = now + kMaxVerificationInterval;
   // The queries would add to the contention that delays the beacons.
   const Duration contention_delay = 4 * links_.scheduler.get_beacon_delay();
-  const bool is_steady_state = environment_.is_low_power() && !links_.restart_watch.is_active(now);
   for (const Route& route : table_.get_routes()) {
     if (!route.is_reachable() || is_own(route)) continue;
     const NeighborIndex index = route.next_hop;
     if (queries_all && environment_.is_low_power()) monitor_.announce_restart(index);
     const Neighbor& neighbor = links_.neighbors[index];
+    const bool is_steady_state = environment_.is_low_power() &&
+                                 !links_.restart_watch.may_have_restarted(neighbor.heard_at, now);
     Instant deadline =
         neighbor.heard_at + contention_delay +
         (is_steady_state && !neighbor.is_pump ? kMissedBeaconTimeout : kNextHopSilenceTimeout);

@@ -54,7 +54,6 @@ class Router final : public FrameSource {
  private:
   /// How long a change waits if no traffic uses the route.
   static constexpr Duration kInactiveDelay = 4s;
-  static constexpr Cost kSwitchThreshold = 4 * kUnitCost;
   /// The numbers that requests can make a pump skip, per state: a sixteenth of the counter's range.
   static constexpr std::uint32_t kSequenceJumpBudget = 16 * kMaxSequenceJump;
   /// For this long after its boot, a pump passes the numbers of its earlier boots.

@@ -18,6 +18,15 @@ TEST(RestartWatch, LateRepetitionDoesNotProlongTheAnnouncement) {
   EXPECT_FALSE(second.repeat_announcement(restart_time + 31s));
 }
 
+TEST(RestartWatch, NeighborThatIsHeardAfterTheHoldTimeHasNotRestarted) {
+  const Instant warned_at{1h};
+  RestartWatch watch;
+  watch.handle_status(0, RestartWatch::kMaxRadius, 0, /*has_many_links=*/false, warned_at);
+  EXPECT_TRUE(watch.may_have_restarted(warned_at + 18s, warned_at + 60s));
+  EXPECT_FALSE(watch.may_have_restarted(warned_at + 25s, warned_at + 60s));
+  EXPECT_FALSE(watch.may_have_restarted(warned_at, warned_at + 80s));
+}
+
 int count_relays(bool has_many_links) {
   const Instant now{1h};
   std::uint8_t radius = RestartWatch::kMaxRadius;

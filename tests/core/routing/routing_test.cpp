@@ -69,6 +69,19 @@ TEST(RouteTable, TakesANewSequenceNumberOnceItsAlternatesHaveIt) {
   EXPECT_EQ(node.route.distance.get_epoch(), Epoch{1});
 }
 
+TEST(RouteTable, RequestMovesTheRouteOnlyToASlightlyLongerPath) {
+  const auto select_next_hop = [](Cost extra_cost) {
+    RoutingNode node;
+    node.receive_advert(0, {RouteSequence{1}, 32}, 32);
+    node.route.requesters.insert(2);
+    const auto cost = static_cast<Cost>(32 + extra_cost);
+    node.receive_advert(1, {RouteSequence{2}, cost}, cost);
+    return node.route.next_hop;
+  };
+  EXPECT_EQ(select_next_hop(kSwitchThreshold), 1);
+  EXPECT_EQ(select_next_hop(kSwitchThreshold + 1), 0);
+}
+
 TEST(AdvertSet, FullSequenceTableDropsTheLowestNumberOtherThanThatOfTheNextHop) {
   constexpr NeighborIndex kNextHop = 0;
   constexpr NeighborIndex kExtra = AdvertSet::kSequenceCapacity;
