@@ -115,7 +115,7 @@ Duration SummaryLink::get_list_delay(bool is_urgent, bool is_acknowledgement) co
 }
 
 Duration SummaryLink::get_offer_timeout(RecordId id, const Offer& offer) const {
-  const bool is_urgent = store_.records.at(id).is_urgent;
+  const bool is_urgent = id.is_urgent();
   // The estimate of the round trip is for a busy path whose relays sleep.
   return get_list_delay(is_urgent, is_pushed(id, offer)) + (is_urgent && offer.attempt_count == 0
                                                                 ? get_timeout(1) / 2
@@ -132,12 +132,12 @@ Duration SummaryLink::get_transit_time(bool is_urgent) const {
                    : get_list_delay(is_urgent, /*is_acknowledgement=*/true) + get_timeout(0);
 }
 
-Instant SummaryLink::compute_loss_time(const Lag& lag) const {
+Instant SummaryLink::compute_loss_time(RecordId id, Instant listed_at) const {
   const Duration max_queueing_time =
-      lag.is_urgent ? multiply_frame_time(kUrgentSegmentFrameTimes) / 2 : kMaxRecordLag;
+      id.is_urgent() ? multiply_frame_time(kUrgentSegmentFrameTimes) / 2 : kMaxRecordLag;
   // While other records arrive, it probably waits behind them.
-  return std::clamp(fragment_at_, lag.started_at, lag.started_at + max_queueing_time) +
-         get_transit_time(lag.is_urgent);
+  return std::clamp(fragment_at_, listed_at, listed_at + max_queueing_time) +
+         get_transit_time(id.is_urgent());
 }
 
 bool SummaryLink::is_subscribed(NodeId pump_id) const {
@@ -221,12 +221,9 @@ void SummaryLink::handle_entry(const VersionEntry& entry) {
   PeerPump& pump = peer_pumps_[pump_id];
   pump.is_subscribed = entry.is_subscribed;
   if (pump.distance || entry.version > 0) pump.distance = entry.distance;
-  if (entry.is_overdue) {
-    schedule_entry(entry.id, get_list_delay(entry.is_urgent, /*is_acknowledgement=*/true),
-                   entry.is_urgent);
-  }
+  if (entry.is_overdue) schedule_version(entry.id, /*is_acknowledgement=*/true);
   if (entry.version > store_.get_version(entry.id) && !context_.is_either_revoked(pump_id))
-    lags_.try_emplace(entry.id, Lag{get_time()}).first->second.is_urgent = entry.is_urgent;
+    lags_.try_emplace(entry.id, get_time());
   if (entry.is_requested && offers_.contains(entry.id)) offers_.at(entry.id).is_requested = true;
   for (const RecordId id : listed_ids) {
     if (is_pushed(id, offers_.at(id))) start_offer(id);
@@ -256,12 +253,8 @@ std::optional<ByteVector> SummaryLink::add_fragment(const SummaryFragment& fragm
   const bool has_crossed = offer != offers_.end() && offer->second.sent_version == fragment.version;
   PeerRecord& record = *record_peer_version(fragment.id, fragment.version);
   if (fragment.version <= store_.get_version(fragment.id)) {
-    const bool is_urgent = fragment.version > 0 && store_.records.at(fragment.id).is_urgent;
     // Two copies that have crossed acknowledge each other.
-    if (!has_crossed && is_active()) {
-      schedule_entry(fragment.id, get_list_delay(is_urgent, /*is_acknowledgement=*/true),
-                     is_urgent);
-    }
+    if (!has_crossed && is_active()) schedule_version(fragment.id, /*is_acknowledgement=*/true);
     return std::nullopt;
   }
   if (fragment.version < record.assembled_version) return std::nullopt;
@@ -285,8 +278,12 @@ void SummaryLink::handle_introduction(bool is_request) {
   if (is_active()) list_at_ = {};
 }
 
-VersionEntry& SummaryLink::schedule_entry(RecordId id, Duration delay, bool is_urgent) {
-  is_list_urgent_ |= is_urgent;
+void SummaryLink::schedule_version(RecordId id, bool is_acknowledgement) {
+  is_list_urgent_ |= id.is_urgent();
+  schedule_entry(id, get_list_delay(id.is_urgent(), is_acknowledgement));
+}
+
+VersionEntry& SummaryLink::schedule_entry(RecordId id, Duration delay) {
   const bool opens_window = unacknowledged_segment_count_ >= kLinkWindowSize / 2;
   list_at_ = std::min(list_at_, get_time() + (opens_window ? 0s : delay));
   return unlisted_entries_[id];
@@ -309,7 +306,7 @@ void SummaryLink::schedule_record(RecordId id) {
                                  multiply_frame_time(kUrgentListFrameTimesPerPump)}));
   } else if (!offers_.contains(id) || !is_pushed(id, offers_.at(id))) {
     // Otherwise the record itself tells the peer that this pump has it.
-    schedule_entry(id, get_list_delay(record.is_urgent, was_received), record.is_urgent);
+    schedule_version(id, was_received);
   }
 }
 
@@ -323,8 +320,9 @@ void SummaryLink::start_offer(RecordId id) {
 }
 
 void SummaryLink::request_record(RecordId id) {
-  const auto lag = lags_.extract(id);
-  schedule_entry(id, {}, !lag.empty() && lag.mapped().is_urgent).is_requested = true;
+  lags_.erase(id);
+  is_list_urgent_ |= id.is_urgent();
+  schedule_entry(id, {}).is_requested = true;
 }
 
 void SummaryLink::schedule_subscription(NodeId pump_id) {
@@ -404,9 +402,8 @@ Instant SummaryLink::schedule_overdue_entries() {
   for (auto& [id, offer] : offers_) {
     if (is_pushed(id, offer)) continue;
     if (now >= offer.due_at) {
-      const bool is_urgent = store_.records.at(id).is_urgent;
-      schedule_entry(id, get_list_delay(is_urgent, /*is_acknowledgement=*/true) / 2).is_overdue =
-          true;
+      schedule_entry(id, get_list_delay(id.is_urgent(), /*is_acknowledgement=*/true) / 2)
+          .is_overdue = true;
       ++offer.attempt_count;
       offer.due_at = now + get_offer_timeout(id, offer);
     }
@@ -417,7 +414,7 @@ Instant SummaryLink::schedule_overdue_entries() {
 
 std::vector<std::pair<Instant, RecordId>> SummaryLink::list_pushes(bool is_urgent) const {
   const auto is_selected = [&](RecordId id, const Offer& offer) {
-    return store_.records.at(id).is_urgent == is_urgent && is_pushed(id, offer);
+    return id.is_urgent() == is_urgent && is_pushed(id, offer);
   };
   const auto is_in_flight = [this](RecordId id, const Offer& offer) {
     return offer.sent_version > get_peer_version(id);
@@ -479,7 +476,7 @@ void SummaryLink::add_record(RecordId id, FragmentList& fragments) {
       fragments.empty() ? SummaryFragment::count_fragments(record.bytes.size()) : 0;
   if (id.pump_id != peer_id_ && id.pump_id != context_.identity.get_id() &&
       std::ranges::none_of(kRecordKinds, shows_pump)) {
-    queue_introduction(id.pump_id, /*is_request=*/false, record.is_urgent);
+    queue_introduction(id.pump_id, /*is_request=*/false, id.is_urgent());
     ++offer.sent_segment_count;
   }
   split_record(id, fragments);
@@ -496,7 +493,7 @@ void SummaryLink::split_record(RecordId id, FragmentList& fragments) {
     fragment.content = reader.read_buffer<decltype(fragment.content)>();
     fragment.is_last = reader.get_remaining_size() == 0;
     if (fragment.is_last) break;
-    queue_message(FragmentList{fragment}, record.is_urgent);
+    queue_message(FragmentList{fragment}, id.is_urgent());
   }
   fragments.push_back(fragment);
 }
@@ -534,7 +531,6 @@ void SummaryLink::queue_version_lists(bool is_query) {
       const auto record = store_.records.find(entry.id);
       if (record == store_.records.end()) continue;
       entry.version = record->second.version;
-      entry.is_urgent = record->second.is_urgent;
       listed_distances_[entry.id.pump_id] = entry.distance;
     }
     // A query must pass the backlog that may have delayed the keepalives.

@@ -15,8 +15,6 @@ namespace fieldmesh {
 struct OverlayRecord {
   SummaryVersion version = 0;
   ByteVector bytes;
-  /// An operator waits for it.
-  bool is_urgent = false;
   /// Limits the rate at which a stolen pump's records are passed on.
   Instant forward_at{};
 };
@@ -44,12 +42,6 @@ struct OverlayStore {
 
 class SummaryLink {
  public:
-  /// A later version of a record that the peer has listed.
-  struct Lag {
-    Instant started_at{};
-    bool is_urgent = false;
-  };
-
   SummaryLink(const TransportContext& context, const OverlayStore& store, NodeId peer_id);
 
   NodeId get_peer_id() const { return peer_id_; }
@@ -68,8 +60,8 @@ class SummaryLink {
   Instant get_send_time() const {
     return bucket_full_at_ - kLinkBurstCount * get_segment_interval();
   }
-  /// Returns when a record that should come over this link is probably lost or withheld.
-  Instant compute_loss_time(const Lag& lag) const;
+  /// Returns when a record that another link has listed is probably lost or withheld on this one.
+  Instant compute_loss_time(RecordId id, Instant listed_at) const;
   /// How long a record may take on this link, if no other is ahead of it.
   Duration get_transit_time(bool is_urgent) const;
   /// Returns the distance from `pump_id` over this link, if the peer offers its records.
@@ -79,8 +71,8 @@ class SummaryLink {
   std::optional<LinkMessage> open_message(ByteView segment);
   /// Returns the bytes of the record that `fragment` completes.
   std::optional<ByteVector> add_fragment(const SummaryFragment& fragment);
-  /// Each lasts until the record arrives or is requested.
-  const std::map<RecordId, Lag>& get_lags() const { return lags_; }
+  /// When the peer listed each later version that has neither arrived nor been requested.
+  const std::map<RecordId, Instant>& get_lags() const { return lags_; }
   void handle_introduction(bool is_request);
   /// The store has a new version of the record.
   void schedule_record(RecordId id);
@@ -153,7 +145,7 @@ class SummaryLink {
   bool is_pushed(RecordId id, const Offer& offer) const;
   /// The part of a wait that grows with the number of pumps, whose records share the link.
   Duration multiply_frame_time(int count_per_pump) const;
-  /// How long the entry of such a record waits for others.
+  /// How long an entry waits for others.
   Duration get_list_delay(bool is_urgent, bool is_acknowledgement) const;
   /// The wait for the peer to list a record.
   Duration get_offer_timeout(RecordId id, const Offer& offer) const;
@@ -164,7 +156,9 @@ class SummaryLink {
   void queue_segment(const Segment& segment, bool is_urgent = false);
   void consume_tokens(int count);
   bool prepare_codec();
-  VersionEntry& schedule_entry(RecordId id, Duration delay, bool is_urgent = false);
+  VersionEntry& schedule_entry(RecordId id, Duration delay);
+  /// Lists the present version of the record, together with others.
+  void schedule_version(RecordId id, bool is_acknowledgement);
   void queue_introduction(NodeId pump_id, bool is_request, bool is_urgent = false);
   void queue_version_lists(bool is_query);
   Instant run_list_timers();
@@ -199,7 +193,7 @@ class SummaryLink {
   std::map<RecordId, PeerRecord> peer_records_;
   std::map<NodeId, OverlayDistance> listed_distances_;
   std::map<RecordId, Offer> offers_;
-  std::map<RecordId, Lag> lags_;
+  std::map<RecordId, Instant> lags_;
   Instant fragment_at_{};
   std::size_t unacknowledged_segment_count_ = 0;
   /// When the peer last listed a version that was in flight.

@@ -16,7 +16,7 @@ constexpr std::array kLinkMessageTypes{SegmentType::kSummaryFragment, SegmentTyp
 
 /// From the lowest bit of the flags byte.
 constexpr std::array kVersionEntryFlags{&VersionEntry::is_subscribed, &VersionEntry::is_requested,
-                                        &VersionEntry::is_overdue, &VersionEntry::is_urgent};
+                                        &VersionEntry::is_overdue};
 /// The top bit of the flags of a fragment or an entry is its RecordKind.
 constexpr unsigned kKindShift = 7;
 constexpr unsigned kSharedPrefixFlag = 0x20;

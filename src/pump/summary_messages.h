@@ -30,6 +30,8 @@ struct RecordId {
   NodeId pump_id{};
   RecordKind kind{};
 
+  /// An operator may wait for a statement.
+  bool is_urgent() const { return kind == RecordKind::kStatement; }
   auto operator<=>(const RecordId&) const = default;
 };
 
@@ -71,7 +73,6 @@ struct VersionEntry {
   bool is_requested = false;
   /// The receiver has not listed `version` in time, and is to answer with its own entry.
   bool is_overdue = false;
-  bool is_urgent = false;
 };
 
 /// What one end needs a link for. The link has the higher role of its two ends.

@@ -83,14 +83,14 @@ void SummaryOverlay::handle_entry(SummaryLink& link, const VersionEntry& entry) 
 }
 
 Instant SummaryOverlay::compute_request_time(const SummaryLink& link, RecordId id,
-                                             const SummaryLink::Lag& lag) const {
+                                             Instant listed_at) const {
   const auto subscription = store_.subscriptions.find(id.pump_id);
   // A source that only lists a record has missed the subscription.
   const bool has_other_source = subscription != store_.subscriptions.end() &&
                                 subscription->second.source_id != link.get_peer_id();
-  const Instant lost_at = has_other_source
-                              ? links_.at(subscription->second.source_id).compute_loss_time(lag)
-                              : lag.started_at + link.get_transit_time(lag.is_urgent);
+  const Instant lost_at =
+      has_other_source ? links_.at(subscription->second.source_id).compute_loss_time(id, listed_at)
+                       : listed_at + link.get_transit_time(id.is_urgent());
   const auto request = request_times_.find(id);
   return request != request_times_.end() ? std::max(lost_at, request->second) : lost_at;
 }
@@ -100,18 +100,18 @@ Instant SummaryOverlay::request_lost_records() {
   std::vector<std::tuple<Instant, RecordId, NodeId>> due_lags;
   Instant deadline = kNever;
   for (const auto& [peer_id, link] : links_) {
-    for (const auto& [id, lag] : link.get_lags()) {
-      const Instant request_at = compute_request_time(link, id, lag);
-      if (request_at <= now) due_lags.emplace_back(lag.started_at, id, peer_id);
+    for (const auto& [id, listed_at] : link.get_lags()) {
+      const Instant request_at = compute_request_time(link, id, listed_at);
+      if (request_at <= now) due_lags.emplace_back(listed_at, id, peer_id);
       deadline = std::min(deadline, request_at);
     }
   }
   // A stolen pump that lists a record again and again thus takes turns with the others.
   std::ranges::sort(due_lags);
-  for (const auto& [started_at, id, peer_id] : due_lags) {
+  for (const auto& [listed_at, id, peer_id] : due_lags) {
     if (now < request_times_[id]) continue;
     SummaryLink& link = links_.at(peer_id);
-    request_times_[id] = now + 2 * link.get_transit_time(link.get_lags().at(id).is_urgent);
+    request_times_[id] = now + 2 * link.get_transit_time(id.is_urgent());
     link.request_record(id);
   }
   return deadline;
@@ -181,8 +181,8 @@ void SummaryOverlay::store_summary(SignedSummary summary, NodeId source) {
 void SummaryOverlay::store_statement(const SignedStatement& statement, NodeId source) {
   ByteVector bytes(statement.digest.begin(), statement.digest.end());
   bytes.insert(bytes.end(), statement.bytes.begin(), statement.bytes.end());
-  store_record({statement.pump_id, RecordKind::kStatement},
-               {statement.version, std::move(bytes), /*is_urgent=*/true}, source);
+  store_record({statement.pump_id, RecordKind::kStatement}, {statement.version, std::move(bytes)},
+               source);
 }
 
 void SummaryOverlay::store_record(RecordId id, OverlayRecord record, NodeId source) {
@@ -200,7 +200,7 @@ void SummaryOverlay::store_record(RecordId id, OverlayRecord record, NodeId sour
   request_times_.erase(id);
   store_.records[id] = std::move(record);
   for (auto& [peer_id, link] : links_) link.schedule_record(id);
-  if (source == kNoNode && store_.records.at(id).is_urgent && store_.is_small_farm()) {
+  if (source == kNoNode && id.is_urgent() && store_.is_small_farm()) {
     // The route is shorter than a path through other pumps, and no stolen one is on it.
     for (const NodeId peer_id : context_.network.list_reachable_pumps()) {
       if (store_.introductions.contains(peer_id)) get_or_create_link(peer_id).send_record_once(id);

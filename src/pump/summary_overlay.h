@@ -77,8 +77,7 @@ class SummaryOverlay {
   void store_statement(const SignedStatement& statement, NodeId source);
   void store_record(RecordId id, OverlayRecord record, NodeId source);
   void handle_entry(SummaryLink& link, const VersionEntry& entry);
-  Instant compute_request_time(const SummaryLink& link, RecordId id,
-                               const SummaryLink::Lag& lag) const;
+  Instant compute_request_time(const SummaryLink& link, RecordId id, Instant listed_at) const;
   /// Asks for the records that a link has listed and their source has not delivered. Returns when
   /// to call again.
   Instant request_lost_records();
