@@ -325,15 +325,18 @@ void SummaryLink::request_record(RecordId id) {
   schedule_entry(id, {}).is_requested = true;
 }
 
-void SummaryLink::schedule_subscription(NodeId pump_id) {
-  const bool is_source = store_.subscriptions.at(pump_id).source_id == peer_id_;
+void SummaryLink::schedule_subscription(NodeId pump_id, bool is_urgent) {
+  if (store_.subscriptions.at(pump_id).source_id != peer_id_) {
+    // The new source should learn of the change first.
+    schedule_entry({pump_id}, get_list_delay(/*is_urgent=*/false, /*is_acknowledgement=*/true));
+    return;
+  }
   const bool is_missing = std::ranges::any_of(kRecordKinds, [&](RecordKind kind) {
     return lags_.contains({pump_id, kind});
   });
-  // The new source should learn of the change before the old one.
-  schedule_entry({pump_id}, is_source
-                                ? multiply_frame_time(is_missing ? 0 : kUrgentListFrameTimesPerPump)
-                                : get_list_delay(/*is_urgent=*/false, /*is_acknowledgement=*/true));
+  is_list_urgent_ |= is_urgent;
+  schedule_entry({pump_id},
+                 is_urgent || is_missing ? 0s : multiply_frame_time(kUrgentListFrameTimesPerPump));
 }
 
 void SummaryLink::refresh_distances() {

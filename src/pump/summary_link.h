@@ -81,7 +81,8 @@ class SummaryLink {
   /// Asks the peer once for its version of the record.
   void request_record(RecordId id);
   /// Tells the peer that the link has become, or is no longer, the source for `pump_id`.
-  void schedule_subscription(NodeId pump_id);
+  /// `is_urgent` if no other link sends its records meanwhile.
+  void schedule_subscription(NodeId pump_id, bool is_urgent);
   /// Follows the route's cost, and lists the distances that have changed much.
   void refresh_distances();
   /// Forgets the records that have left the store, and skips the rest of every retransmission

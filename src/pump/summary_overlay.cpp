@@ -130,9 +130,11 @@ void SummaryOverlay::choose_source(NodeId pump_id) {
     subscription.source_id = peer_id;
     subscription.distance = *distance;
   }
+  // The results of a rotation follow the revocation of a pump at once.
+  const bool has_lost_source = previous_id != kNoNode && !links_.contains(previous_id);
   for (const NodeId id : {previous_id, subscription.source_id}) {
     if (previous_id != subscription.source_id && links_.contains(id))
-      links_.at(id).schedule_subscription(pump_id);
+      links_.at(id).schedule_subscription(pump_id, has_lost_source);
   }
   if (subscription.source_id == kNoNode) store_.subscriptions.erase(pump_id);
 }

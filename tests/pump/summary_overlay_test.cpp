@@ -96,6 +96,19 @@ TEST_P(SummaryOverlayTest, StatementThatItsSourceLosesComesFromTheFirstLinkThatL
   for (auto& [id, node] : nodes) EXPECT_EQ(node.versions[NodeId{3}], 2U) << to_underlying(id);
 }
 
+TEST_P(SummaryOverlayTest, RevokedSourceIsReplacedBeforeTheNextStatement) {
+  environment.path.settings.frame_time = 8ms;
+  create_overlay(24);
+  revoke_device(NodeId{11});
+  environment.path.silent_ids = {NodeId{11}};
+  for (auto& [id, node] : nodes) node.overlay.handle_state_change();
+  run_overlay(100ms);
+  get_node(9).publish_statement(2);
+  // The path is now 9, 10, 12, 13.
+  run_overlay(250ms);
+  EXPECT_EQ(get_node(13).versions[NodeId{9}], 2U);
+}
+
 TEST_P(SummaryOverlayTest, StatementOfASmallFarmPassesNoOtherPump) {
   create_overlay(6);
   get_pump(6).network.other_pump_ids.push_back(NodeId{3});
