@@ -55,6 +55,8 @@ Instant Mesh::run_timers() {
   Instant deadline = dissemination_.run_timers(now);
   deadline = std::min(deadline, key_manager_.run_timers(now));
   if (std::exchange(may_have_new_key_, false)) retry_deferred_frames();
+  if (now >= key_wait_ends_at_) end_key_wait();
+  deadline = std::min(deadline, key_wait_ends_at_);
   const Route& home = routes_.get_routes()[0];
   monitor_.set_has_route(home.is_reachable(), home.is_withdrawn());
   deadline = std::min(deadline, monitor_.run_timers(now));
@@ -150,6 +152,8 @@ void Mesh::handle_state_change() {
 
 void Mesh::handle_key_adoption() {
   may_have_new_key_ = true;
+  key_wait_budget_ = {};
+  end_key_wait();
   if (key_manager_.has_final_key()) {
     // Every neighbour gets this key, but one that has it first never gets the drawn key.
     for (const NeighborIndex index : links_.neighbors.get_sessions())

@@ -85,6 +85,9 @@ class Mesh final : public Network, private EpochListener {
   void handle_sealed_frame(const Frame& frame, std::int8_t snr_db);
   void dispatch_confirmation(const AuthenticatedFrame& frame);
   void dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db);
+  /// Refuses packets for a while, because a neighbour has a key that this node probably lacks.
+  void start_key_wait();
+  void end_key_wait();
   void retry_deferred_frames();
   void dispatch_link_events();
   void dispatch_link_change(const LinkEvent& event);
@@ -118,6 +121,11 @@ class Mesh final : public Network, private EpochListener {
   std::optional<Updater> updater_;
   /// Acknowledged frames under a key that has not arrived yet. The oldest is dropped.
   StaticVector<FrameBuffer, kMaxBurstFrameCount> deferred_frames_;
+  /// Anyone can forge a frame under an unknown key.
+  static constexpr RateLimit kKeyWaitRate{2, 60s};
+  RateLimiter<kKeyWaitRate> key_wait_budget_;
+  /// Until this instant the radio refuses packets, or kNever if it accepts them.
+  Instant key_wait_ends_at_ = kNever;
 };
 
 }  // namespace fieldmesh

@@ -76,7 +76,24 @@ void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
   if (opened.error() == DropReason::kUnknownKey) {
     confirmer_.record_deferred_frame(*sender);
     deferred_frames_.push_back_evicting(FrameBuffer(frame.bytes));
+    start_key_wait();
   }
+}
+
+void Mesh::start_key_wait() {
+  const Instant now = environment_.get_time();
+  // Just after the final key, the frame is probably under a drawn one, which will never arrive.
+  if (key_wait_ends_at_ != kNever ||
+      (key_manager_.has_final_key() && links_.duty_cycle.is_mesh_awake(now)) ||
+      !key_wait_budget_.try_consume_token(now))
+    return;
+  key_wait_ends_at_ = now + 2 * environment_.get_reply_timeout();
+  links_.duty_cycle.set_refuses_all_flows(true);
+}
+
+void Mesh::end_key_wait() {
+  key_wait_ends_at_ = kNever;
+  links_.duty_cycle.set_refuses_all_flows(false);
 }
 
 void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {

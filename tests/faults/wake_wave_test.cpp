@@ -194,6 +194,35 @@ TEST(WakeWaveTest, StartsBeforeTheSignatureCheckOfTheHandOver) {
   EXPECT_TRUE(has_started);
 }
 
+TEST(WakeWaveRepairTest, RelayThatLacksTheKeyRefusesPacketsInsteadOfDroppingThem) {
+  constexpr NodeId kSender{3};
+  constexpr std::size_t kReadingCount = 8;
+  FaultScenario scenario(PowerMode::kLow, 3, 1);
+  scenario.traffic.reading_interval = 1h;
+  scenario.add_rotation(10s, {kSender});
+  FaultMesh mesh(scenario);
+  mesh.restrict_to_chain();
+  mesh.simulation.run_until(10s);
+  // Node 2 gets neither the order nor the key, and no status tells the sender.
+  mesh.simulation.set_drop_predicate([](NodeId /*receiver*/, const Frame& frame) {
+    return frame.header.type != FrameType::kPacket;
+  });
+  std::size_t frame_count = 0;
+  mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
+    frame_count += sender == kSender && frame.header.type == FrameType::kPacket;
+  });
+  for (std::size_t index = 0; index < kReadingCount; ++index) {
+    mesh.simulation.run_until(10200ms + static_cast<int>(index) * 40ms);
+    mesh.simulation.get_node(kSender).post_call(
+        [](Node& node) { ASSERT_TRUE(node.send_message(kPump, to_bytes("reading"))); });
+  }
+  mesh.simulation.run_until(10600ms);
+  EXPECT_THAT(frame_count, testing::AllOf(testing::Gt(0U), testing::Lt(3U)));
+  // The refusal ends by itself, since the frame may have been forged.
+  mesh.simulation.run_until(11500ms);
+  EXPECT_GE(frame_count, 3U);
+}
+
 TEST(WakeWaveRepairTest, NodeThatMissesTheFinalOffersAsksAtTheFirstFrameUnderThatKey) {
   constexpr NodeId kHandOver{10};
   FaultScenario scenario(PowerMode::kLow, 10, 3);

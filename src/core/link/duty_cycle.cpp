@@ -324,7 +324,17 @@ void DutyCycle::record_phase(Neighbor& neighbor, Instant sampled_at) const {
 }
 
 void DutyCycle::set_refused_flows(FlowMask scope, FlowMask refused) {
-  refused |= listen_settings_.refused_flows & ~scope;
+  full_flows_ = refused | (full_flows_ & ~scope);
+  update_refused_flows();
+}
+
+void DutyCycle::set_refuses_all_flows(bool refuses_all_flows) {
+  refuses_all_flows_ = refuses_all_flows;
+  update_refused_flows();
+}
+
+void DutyCycle::update_refused_flows() {
+  const FlowMask refused = refuses_all_flows_ ? ~to_mask(kControlFlow) : full_flows_;
   if (std::exchange(listen_settings_.refused_flows, refused) == refused) return;
   radio_.configure_listening(listen_settings_);
 }

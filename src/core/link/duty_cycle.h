@@ -36,6 +36,8 @@ class DutyCycle {
 
   /// Refuses the flows in `refused`, and accepts the others in `scope`.
   void set_refused_flows(FlowMask scope, FlowMask refused);
+  /// While set, only kControlFlow is accepted.
+  void set_refuses_all_flows(bool refuses_all_flows);
   /// A busy relay samples more often, which its neighbours derive from the load that it reports.
   void set_load(LoadReport load);
   /// As set_load(), for the load in a beacon, which replaces all earlier reports.
@@ -69,6 +71,7 @@ class DutyCycle {
   void record_phase(Neighbor& neighbor, Instant sampled_at) const;
 
  private:
+  void update_refused_flows();
   /// True if two samples differ by no more than the drift and what the retries search.
   bool is_same_phase(Instant first, Instant second) const;
   /// If a beacon has contradicted the phase of the last answer, one attempt in four uses the
@@ -97,6 +100,8 @@ class DutyCycle {
   std::size_t burst_frame_count_ = 0;
   Instant burst_started_at_{};
   Instant beacons_deferred_until_{};
+  FlowMask full_flows_ = 0;
+  bool refuses_all_flows_ = false;
   Instant mesh_awake_until_{};
 };
 
