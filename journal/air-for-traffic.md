@@ -85,3 +85,16 @@ The first three rows include changes of the timeouts and links. The violation wa
 
 **Not solved.** Eight blackholes among 800 nodes, up to 35 hops from the pump, delay the slowest reading by 86 s on the mean of 12 seeds. A timeout there takes about 20 s, and only one within 16 s of the last flags its retry.
 With 26 s instead, it took 82 s, for 2.3 times the hops of checks.
+
+## The quarter in its tenth year
+
+With all changes here and those of links and failover, 180 s of traffic, and the failure at 46 s:
+
+| Messages of living pumps | p99 | Slowest | Later than 30 s, of 125,000 |
+| --- | --- | --- | --- |
+| Seed 21 | 5.3 s | **69.5 s**; 46 undelivered at the end | 100 |
+| Seed 22 | 2.6 s | 30.9 s | 1 |
+
+- A sinkhole 500 m from a pump of 3,300 controllers delays the readings of its first seconds by up to 42 s, which is two timeouts of a distant controller.
+- In seed 21, the standby beside the other sinkhole has full queues in its last 8 hops. Its own controllers on that side wait among the guests, which a relay cannot tell apart.
+- The dead pump's withdrawal had not reached every node after 150 s. Requests for its route were then still 0.03 for each node and second. That was not traced.
