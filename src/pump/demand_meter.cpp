@@ -110,7 +110,10 @@ void DemandMeter::update_feedback() {
   const seconds own_interval = compute_pacing_interval(own_, own_load);
   own_.feedback = {own_interval > 0s, own_interval > 0s ? own_interval : compute_spread(own_)};
   const seconds guest_interval = compute_pacing_interval(guests_, own_load + compute_load(guests_));
-  if (own_.are_readings_older_than(kRequestAge, now, kQueuedShareDivisor)) queued_at_ = now;
+  // The spread makes readings older without any queue.
+  if (own_.are_readings_older_than(kRequestAge + (own_interval > 0s ? 0s : own_.feedback.interval),
+                                   now, kQueuedShareDivisor))
+    queued_at_ = now;
   guests_.feedback = {guest_interval > 0s, guest_interval > 0s ? guest_interval
                                                                : std::max(compute_guest_interval(),
                                                                           compute_spread(guests_))};

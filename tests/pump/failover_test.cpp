@@ -181,10 +181,24 @@ TEST_F(FailoverTest, LostAnswersDoNotStopTheBacklogToAQueueingStandby) {
   path.unreachable_ids = {kPumpId};
   path.settings.latency = 4s;
   controller.send_messages(8);
-  while (standby.read_numbers(MessageKind::kStandby).size() < 2) run_for(1s);
+  while (controller.acknowledged.empty()) run_for(1s);
   path.settings.drop_filter = drop_downward;
-  run_for(21s);
+  run_for(40s);
   EXPECT_EQ(standby.read_numbers(MessageKind::kStandby).size(), 3U);
+}
+
+TEST_F(FailoverTest, LostReadingToAQueueingStandbyIsRepeatedAtItsTimeout) {
+  path.unreachable_ids = {kPumpId};
+  path.settings.latency = 8s;
+  send_readings(6);
+  bool is_dropped = false;
+  path.settings.drop_filter = [&](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpApplication) && !std::exchange(is_dropped, true);
+  };
+  while (!is_dropped) run_for(1s);
+  const std::size_t stored_count = standby.read_numbers(MessageKind::kStandby).size();
+  run_for(42s);
+  EXPECT_GT(standby.read_numbers(MessageKind::kStandby).size(), stored_count);
 }
 
 TEST_F(FailoverTest, BacklogOnALongRouteStartsSlowlyAndThenUsesAnIdlePath) {

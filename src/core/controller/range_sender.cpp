@@ -115,6 +115,7 @@ void RangeSender::follow_request(const RangeRequest& request, std::optional<Dura
   }
   const bool is_lost = is_resuming_ || (echo_age && window_.is_loss_proven(*echo_age));
   if (was_range_open && !is_lost) return;
+  if (is_lost) message_sent_at_ = {};  // It has waited for its interval before.
   const std::size_t sent_count = follows_head && !is_lost ? early_count_ : 0;
   restart_window();
   for (std::size_t count = stored_count; count < sent_count; ++count) window_.record_send();
@@ -292,7 +293,7 @@ void RangeSender::handle_timeout() {
   if (!is_range_open_) {
     send_page(priority);
   } else if (priority == SegmentPriority::kDiscardable && repeat_count_ < kMaxRepeatCount &&
-             !is_resuming_ && window_.is_loss_probable()) {
+             !is_resuming_ && (context_.is_secondary || window_.is_loss_probable())) {
     // A copy that no relay may drop would take the place of a new message in a congested queue.
     ++repeat_count_;
     send_message(0, priority);

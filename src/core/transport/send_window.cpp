@@ -146,8 +146,11 @@ Duration SendWindow::compute_first_timeout() const {
   if (awaits_held_receipt) timeout = std::max(timeout, kReceiptRouteEstimates * route_estimate);
   // The measured round trips include the long holds of receipts, which a rotation suspends. The
   // pump may have changed its state some seconds earlier.
-  if (context_.clock.get_time() < path_converges_at_ - kRotationRecoveryTime / 2) {
-    timeout = std::min(timeout, kMinRetransmitTimeout + route_estimate);
+  // A controller keeps that timeout for the messages of that time, because retries may be
+  // discarded.
+  if ((is_pump ? context_.clock.get_time() : sent_at_[0]) <
+      path_converges_at_ - kRotationRecoveryTime / 2) {
+    timeout = std::min(timeout, kMinRetransmitTimeout + route_estimate / 2);
   }
   // A controller is answered by receipts, which the mesh may hold.
   if (!is_pump) timeout += context_.network.get_receipt_delay();

@@ -266,6 +266,18 @@ TEST_F(DemandMeterTest, SynchronizedGuestsAreSpreadApartFromThePumpsOwnControlle
   EXPECT_EQ(meter.get_feedback(/*is_guest=*/true).interval, 18s);
 }
 
+TEST_F(DemandMeterTest, SpreadOfThePumpsOwnReadingsDoesNotSlowItsGuests) {
+  is_pacing_requested = false;
+  ASSERT_EQ(measure_workload(
+                {.sender_count = 3000, .interval_s = 30, .is_synchronized = true, .age = 15s})
+                .interval,
+            18s);
+  for (std::uint32_t id = 5000; id < 6000; ++id)
+    meter.record_reading(NodeId{id}, 0s, 1min, /*is_guest=*/true);
+  environment.now += 1s;
+  EXPECT_EQ(meter.get_feedback(/*is_guest=*/true).interval, 0s);
+}
+
 TEST_F(DemandMeterTest, BacklogAndSilentControllersAreNotDemand) {
   EXPECT_FALSE(measure_workload({3333, 30, false, 10min}).is_overloaded);
   EXPECT_FALSE(measure_workload({3, 1, false, 10min}).is_overloaded);
@@ -320,6 +332,16 @@ TEST_F(SendWindowTest, StateChangeShortensTheTimeoutOfASlowPath) {
   window.record_send();
   window.handle_path_change(kRotationRecoveryTime);
   EXPECT_LT(window.get_deadline(), controller.get_time() + 4s);
+}
+
+TEST_F(SendWindowTest, MessageFromBeforeAStateChangeKeepsTheShortTimeout) {
+  path.settings.route_cost = 50;
+  measure_converged_size(10s);
+  window.record_send();
+  window.handle_path_change(kRotationRecoveryTime);
+  environment.now += 6s;
+  window.record_timeout(kPumpId);
+  EXPECT_LT(window.get_deadline(), controller.get_time() + 6s);
 }
 
 class LongOutageTest : public SessionTest {
