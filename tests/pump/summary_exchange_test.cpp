@@ -156,8 +156,10 @@ TEST_P(LargeOverlayTest, UnacknowledgedSummariesStopAtTheWindow) {
     if (datagram.destination != NodeId{kPumpCount}) continue;
     const ByteView bytes = datagram.bytes;
     const auto message = parse_link_message(bytes.first(bytes.size() - kTagBytes));
-    if (const auto* fragments = std::get_if<FragmentList>(&message.value().body))
-      sent_ids[datagram.origin].insert(fragments->front().id.pump_id);
+    if (const auto* fragments = std::get_if<FragmentList>(&message.value().body)) {
+      for (const SummaryFragment& fragment : *fragments)
+        sent_ids[datagram.origin].insert(fragment.id.pump_id);
+    }
   }
   ASSERT_FALSE(sent_ids.empty());
   for (const auto& [sender, ids] : sent_ids) EXPECT_LE(ids.size(), kLinkWindowSize);

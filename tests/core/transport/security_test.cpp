@@ -166,7 +166,7 @@ TEST_F(SecurityTest, PumpLearnsOfTheAdoptionFromOrdinaryTraffic) {
   const SignedOrder order = environment.authority.sign_rotation().value();
   pump.apply_order(order);
   controller.send_messages(1);
-  run_for(1s);
+  run_for(2s);
   EXPECT_THAT(controller.acknowledged, SizeIs(1));
   EXPECT_FALSE(pump.transport->list_controllers().at(0).has_current_key);
   EXPECT_EQ(pump.transport->list_controllers().at(0).epoch, Epoch{0});
@@ -181,8 +181,8 @@ TEST_F(SecurityTest, PumpLearnsOfTheAdoptionFromOrdinaryTraffic) {
   EXPECT_TRUE(pump.transport->list_controllers().at(0).has_current_key);
   EXPECT_EQ(pump.transport->list_controllers().at(0).epoch, Epoch{1});
   EXPECT_EQ(path.count_segments(SegmentType::kStateConfirmations), 1U);
-  EXPECT_EQ(path.count_segments(SegmentType::kPingReply), 1U);
-  EXPECT_THAT(path.history, SizeIs(7));  // Those two, the ping, and the readings with receipts.
+  EXPECT_EQ(path.count_segments(SegmentType::kPingReply), 2U);
+  EXPECT_THAT(path.history, SizeIs(9));  // Those three, the pings, and the readings with receipts.
 }
 
 TEST_F(SecurityTest, ReadingSealedUnderAStateThatThePumpSkipsIsSentAgainAtOnce) {
