@@ -375,4 +375,26 @@ These are model reviews of the test changes from 7f5897c7 to 8acd7216 that conce
 | `test_oversized_reading_leaves_the_actuator_on` | **Tightened.** It read only the log, and now also the actuator. |
 | `test_released_irrigation.py`, unchanged | **Tightened.** It only counted the rows of the rewritten export. They must now equal those of 0.4.0. |
 | The history of the export's cost test is the watered controller's; new arguments in four C++ tests and two fuzz targets | Stricter, and unchanged in meaning. |
-| The reviewer's own change: [an unknown block or an unused codec](bugs/site-list-change-disables-codecs.md) is a warning | Not reviewed by anybody else. `test_values.py` expects a `decode_error` and an export with a warning, instead of the last valid codec and exit code 2. Three cases of `codec_test.cpp` expect the same messages as warnings. |
+| The reviewer's own change: [an unknown block or an unused codec](bugs/site-list-change-disables-codecs.md) is a warning | Reviewed in the next section. `test_values.py` expects a `decode_error` and an export with a warning, instead of the last valid codec and exit code 2. Three cases of `codec_test.cpp` expect the same messages as warnings. |
+
+## The changes of rotation, routing and summaries since d79490c0
+
+A model that had written none of them reviewed these, by reading unless a run is named.
+
+| Change | Verdict |
+| --- | --- |
+| `BootSetTest` went with its class | **Restored.** `SummaryFreshnessTest` covers an earlier boot and differing members, but dates an echo only within 30 s. Without the allowance for clock drift, its tests and all others of summaries passed (79). `EchoSchedulerTest` fails then, and has the old bound of 1 s. |
+| `PumpLearnsOfTheAdoptionFromOrdinaryTraffic` waited 1 s instead of 2 s | **Restored. The old form fails:** the pump now pings a controller without the key twice in that time. The test has its 2 s again, and counts exactly 9 segments instead of 7. |
+| `UnacknowledgedSummariesStopAtTheWindow` counted only a segment's first record | **Restored.** It counts all, and passes. |
+| `FrameBeforeAFailureDoesNotConfirmALink` needs 22 failures instead of one | Weaker, by design: a loss burst causes no query, which a new test asserts. The query is due within a reply timeout instead of 12 s. |
+| `RelayMergesEntriesAndLosesNone` | Weaker, by design: a wrong tag now [invalidates its group](aggregated-confirmations.md). Ids are compared instead of sizes. `CombinesWaitingConfirmationsForOnePump` replaces the merge of late batches. |
+| `StateChangeShortensTheIntervalForALimitedTime` | Accepted. The same bounds, with a neighbour that has not shown the key. A second test asserts the long interval otherwise. |
+| `StolenPumpsCannotSuppressASummary` also loses the results that go straight to the landmarks | A harsher fault, with the same limits. Its first half no longer needs the overlay, which `OtherLinksRepairWhatASourceWithholds` covers with 24 pumps. |
+| `CommandCrossesThePumpsRevokedFirstHop...` drops the leaf's packets instead of asserting that there are none | As strict. They still cannot repair the path, and the 2 s remain. |
+| `PumpAsksAControllerWhoseConfirmationIsLost`: 1 s instead of 3 s; the status codec; the summary fixtures and fuzz target; `RecoveryNoticeTest` | Stricter, or as exact. |
+| `EventLogTest` expects one gap of sequence 0 | Accepted. The list is exact, and two more positions must give the same. |
+| Codec tests: three refusals are warnings | Accepted. The messages and the alarm remain, a controller of a lost block gets no other codec, and the API and the export must agree. A script that checks only the export's exit code no longer notices. |
+| The expected failures of the strip of 48 pumps, the deleted program's form, the oversized id and the broker's access list become tests | The same triggers, and the strip's scenario is unchanged. |
+| The limit of the last confirmation assumes 81 ids in a frame instead of 26, and a batch one byte longer | Accepted. The first lowers the limit. A frame holds about 85, and more in a small farm, so that term is still slightly above a true bound. |
+| The tracing of a confirmation's critical path | It only attributes time. No checker or existing scenario changed. |
+| `src/radio`, `src/core/mac` | The medium, the profiles and the cost model are unchanged. The changes are the host's polling and serial port, and when a sender starts or gives up. |
