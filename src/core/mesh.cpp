@@ -218,6 +218,13 @@ bool Mesh::send_to_pump(NodeId pump, ByteView segment) {
   return true;
 }
 
+bool Mesh::has_queued_segment(NodeId pump) const {
+  return std::ranges::any_of(forwarder_.get_queue(), [pump](const QueuedPacket& queued) {
+    return queued.packet.is_urgent && queued.packet.destination == pump &&
+           queued.state != QueuedPacket::State::kUnconfirmed;
+  });
+}
+
 bool Mesh::send_receipt(NodeId destination, const Receipt& receipt) {
   return is_reachable(destination) && receipt_relay_.send_receipt({destination, receipt});
 }

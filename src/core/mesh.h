@@ -62,6 +62,7 @@ class Mesh final : public Network, private EpochListener {
   bool is_state_unconfirmed() const override { return reconciler_.is_state_unconfirmed(); }
   StaticVector<NodeId, kRouteCapacity> list_reachable_pumps() const override;
   bool send_to_pump(NodeId pump, ByteView segment) override;
+  bool has_queued_segment(NodeId pump) const override;
   bool send_receipt(NodeId destination, const Receipt& receipt) override;
   Duration get_segment_interval() const override { return environment_.get_contention_time(); }
   Duration get_frame_time() const override {

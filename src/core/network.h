@@ -76,6 +76,8 @@ class Network {
   /// Pumps only: as send_segment(), but to another pump. Without a route, it takes the reverse path
   /// of that pump's last segment.
   [[nodiscard]] virtual bool send_to_pump(NodeId pump, ByteView segment) = 0;
+  /// True if an expedited segment for `pump` has yet to leave this node.
+  virtual bool has_queued_segment(NodeId /*pump*/) const { return false; }
   /// Pumps only. The mesh holds a receipt for up to get_receipt_delay() to aggregate it with
   /// others, and replaces a queued one for the same destination. Returns false if `destination`
   /// is unreachable or the queue is full.

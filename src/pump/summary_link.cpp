@@ -453,6 +453,9 @@ Instant SummaryLink::queue_pushes(bool is_urgent) {
   };
   const auto first = std::ranges::min_element(pushes, {}, get_push_time);
   if (get_push_time(*first) > get_time()) return get_push_time(*first);
+  // Records that wait here can still share a segment, unlike those in the queue of a busy radio.
+  if (is_urgent && context_.network.has_queued_segment(peer_id_))
+    return get_time() + context_.network.get_frame_time();
   FragmentList fragments;
   add_record(first->second, fragments);
   for (const auto& [due_at, id] : pushes) {

@@ -85,6 +85,19 @@ TEST_P(SummaryOverlayTest, TwoStatementsShareASegment) {
   EXPECT_LE(count_segments(SegmentType::kSummaryFragment), kPumpCount * kPumpCount * 4 / 5);
 }
 
+TEST_P(SummaryOverlayTest, StatementsThatArriveWhileTheRadioIsBusyShareASegment) {
+  create_overlay(24);
+  get_pump(22).network.is_radio_busy = true;
+  for (const std::uint32_t id : {20, 22}) {
+    get_node(id).publish_statement(2);
+    run_overlay(200ms);
+  }
+  get_pump(22).network.is_radio_busy = false;
+  run_overlay(100ms);
+  EXPECT_EQ(get_node(24).versions[NodeId{20}] + get_node(24).versions[NodeId{22}], 4U);
+  EXPECT_EQ(count_datagrams(22, 24), 1U);
+}
+
 TEST_P(SummaryOverlayTest, StatementThatItsSourceLosesComesFromTheFirstLinkThatListsIt) {
   create_overlay(24);
   // The tree of pump 3 takes every second pump.

@@ -117,6 +117,7 @@ class FakeNetwork final : public Network {
   bool send_to_pump(NodeId pump, ByteView segment) override {
     return send_segment(pump, segment, SegmentPriority::kNormal);
   }
+  bool has_queued_segment(NodeId /*pump*/) const override { return is_radio_busy; }
   bool send_receipt(NodeId destination, const Receipt& receipt) override {
     return send_datagram({own_id_, destination, true, Segment(receipt)});
   }
@@ -132,6 +133,7 @@ class FakeNetwork final : public Network {
   /// Override PathSettings::route_cost.
   std::map<NodeId, std::uint32_t> route_costs;
   std::set<NodeId> required_pump_ids;
+  bool is_radio_busy = false;
 
  private:
   bool send_datagram(const Datagram& datagram) {
