@@ -79,6 +79,10 @@ void EchoScheduler::handle_summary(const Summary& summary, Instant now) {
     return;
   peer.echo_request_version = challenges.version;
   peer.is_echo_requested = true;
+  if (!peer.echoed) return;
+  // Its clock may have lost time since the earlier samples.
+  peer.echoed = peer.best = sample;
+  peer.proved_version = {};
 }
 
 bool EchoScheduler::is_answer_due() const {
@@ -93,10 +97,10 @@ bool EchoScheduler::has_inexact_echo(Duration max_error) const {
       peers_, [=](const auto& entry) { return entry.second.get_gain() > max_error; });
 }
 
-bool EchoScheduler::has_many_new_clocks() const {
+bool EchoScheduler::has_several_new_clocks() const {
   const std::size_t count =
       std::ranges::count_if(peers_, [](const auto& entry) { return !entry.second.echoed; });
-  return count > kMaxSingleEchoCount;
+  return count > 1;
 }
 
 bool EchoScheduler::needs_group(const EchoRules& rules) const {

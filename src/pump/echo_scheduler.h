@@ -35,8 +35,8 @@ class EchoScheduler {
   bool is_answer_due() const;
   /// True if a new echo would improve a bound by more than `max_error`.
   bool has_inexact_echo(Duration max_error) const;
-  /// True if the pumps without an echo are too many for a statement.
-  bool has_many_new_clocks() const;
+  /// True if more than one pump has no echo.
+  bool has_several_new_clocks() const;
   /// True if the necessary echoes are too many for a statement.
   bool needs_group(const EchoRules& rules) const;
   /// Sets the echoes of `summary`, which has its version.

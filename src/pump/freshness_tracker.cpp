@@ -11,6 +11,8 @@ namespace {
 
 /// Statuses and heartbeats take less than this part of a link's rate.
 constexpr int kBacklogDivisor = 4;
+/// Rounding does not make a bound later than its summary's arrival by more than this.
+constexpr Duration kMaxBoundExcess = 20ms;
 constexpr int kMaxLostEchoCount = 3;
 /// The neighbours of a failed pump lose their links up to this far apart. A roll call accepts a
 /// summary of this age, so that one round answers them all.
@@ -90,7 +92,7 @@ EchoRules FreshnessTracker::get_echo_rules() const {
 }
 
 bool FreshnessTracker::is_record_due() const {
-  return has_new_challenge_ || echoes_.is_answer_due() ||
+  return has_new_challenge_ || is_presence_due_ || echoes_.is_answer_due() ||
          (echoes_.has_inexact_echo(kMinChallengeTimeout / 2) &&
           echoes_.has_inexact_echo(get_echo_rules().max_error));
 }
@@ -103,9 +105,9 @@ bool FreshnessTracker::is_discovering() const {
   if (discovered_at_ > now - std::max(pump_count * kDiscoveryTimePerPump, round_time / 2) &&
       std::ranges::count_if(peers_, has_summary) + 1 < pump_count)
     return true;
-  // The summaries that it has may be from before a power cut.
-  return new_clock_at_ > now - round_time / 2 && echoes_.has_many_new_clocks() &&
-         now < many_clocks_at_ + get_timeout();
+  // After a power cut, the new clocks of further pumps will replace those that it has.
+  return new_clock_at_ > now - round_time / 2 && echoes_.has_several_new_clocks() &&
+         now < several_clocks_at_ + get_timeout();
 }
 
 std::vector<NodeId> FreshnessTracker::handle_summary(const Summary& summary, std::size_t size) {
@@ -149,28 +151,45 @@ void FreshnessTracker::take_latest_summary(Peer& peer, const Summary& summary, s
   // The attempts during its absence say nothing about a pump that has returned.
   if (contact.unreachable_since && !contact.heard_at && peer.received_at < now - kLinkTimeout)
     peer.challenge_count = std::min(peer.challenge_count, 2U);
-  if (contact.heard_at) {
-    const Duration elapsed = std::chrono::milliseconds(summary.version - peer.version);
-    *contact.heard_at += subtract_clock_drift(elapsed);
-  }
   peer.received_at = now;
+  if (contact.heard_at && peer.can_inherit) {
+    const Duration elapsed = std::chrono::milliseconds(summary.version - peer.version);
+    raise_bound(peer, *contact.heard_at + subtract_clock_drift(elapsed));
+  }
   peer.clock_id = summary.clock_id;
   peer.version = summary.version;
   peer.fragment_count = static_cast<int>(SummaryFragment::count_fragments(size));
-  if (!echoes_.has_many_new_clocks()) many_clocks_at_ = now;
+  if (!echoes_.has_several_new_clocks()) several_clocks_at_ = now;
   echoes_.handle_summary(summary, now);
   if (summary.challenges.roll_call_version > peer.roll_call_version) {
     peer.roll_call_version = summary.challenges.roll_call_version;
     expect_all_pumps();
+    is_presence_due_ |= signed_at_ < now - kRollCallSlack;
   }
 }
 
-void FreshnessTracker::apply_echo(Peer& peer, const ClockEcho& echo, SummaryVersion version) const {
+void FreshnessTracker::apply_echo(Peer& peer, const ClockEcho& echo, SummaryVersion version) {
   const Duration signed_at = std::chrono::milliseconds(version) + echo.offset - version_origin_;
   // A summary that has this boot's clock id cannot be older than the boot.
   const Instant heard_at = Instant{std::max(signed_at, Duration{})} +
                            subtract_clock_drift(std::chrono::milliseconds(peer.version - version));
-  peer.contact.heard_at = std::max(peer.contact.heard_at, std::optional(heard_at));
+  peer.can_inherit = raise_bound(peer, heard_at);
+}
+
+bool FreshnessTracker::raise_bound(Peer& peer, Instant heard_at) {
+  if (heard_at > peer.received_at + kMaxBoundExcess) {
+    peer.can_inherit = false;
+    start_challenge(peer, /*needs_echo=*/true);
+    return false;
+  }
+  peer.contact.heard_at =
+      std::max(peer.contact.heard_at, std::optional(std::min(heard_at, peer.received_at)));
+  return true;
+}
+
+void FreshnessTracker::invalidate_clock() {
+  own_clock_id_.reset();
+  for (auto& [id, peer] : peers_) peer.can_inherit = false;
 }
 
 bool FreshnessTracker::match_group_echo(Peer& peer) {
@@ -197,7 +216,6 @@ bool FreshnessTracker::match_group_echo(Peer& peer) {
 
 void FreshnessTracker::apply_bound(Peer& peer) {
   PumpContact& contact = peer.contact;
-  if (contact.heard_at) contact.heard_at = std::min(*contact.heard_at, peer.received_at);
   if (contact.heard_at >= contact.challenged_at) contact.challenged_at.reset();
   if (peer.expected_since && contact.heard_at >= *peer.expected_since - kRollCallTimeout) {
     peer.expected_since.reset();
@@ -231,7 +249,7 @@ void FreshnessTracker::challenge_pump(NodeId pump_id, Instant time, bool needs_e
   const bool is_open = contact.challenged_at && std::max(contact.challenged_at, peer.asked_at) >
                                                     context_.clock.get_time() - get_timeout();
   if (contact.heard_at < time && !is_open && !contact.unreachable_since)
-    start_challenge(peer, needs_echo || contact.challenged_at);
+    start_challenge(peer, needs_echo || contact.challenged_at || !peer.can_inherit);
 }
 
 void FreshnessTracker::start_roll_call() {
@@ -280,9 +298,8 @@ void FreshnessTracker::detect_silence(Peer& peer, Duration timeout, bool is_busy
     start_challenge(peer, /*needs_echo=*/true);
   if (!peer.expected_since || (is_busy && peer.received_at > *peer.expected_since)) return;
   const Duration wait_time = std::max(kRollCallTimeout, 2 * timeout);
-  // It may have answered another pump's roll call, and only this pump's bound is too early.
-  if (!contact.challenged_at && peer.received_at > *peer.expected_since - kRollCallTimeout &&
-      contact.heard_at && now > *peer.expected_since + wait_time / 2)
+  // It may have answered another pump's roll call, if that arrived late or if the bound is early.
+  if (!contact.challenged_at && now > *peer.expected_since + wait_time / 2)
     start_challenge(peer, /*needs_echo=*/true);
   if (now > *peer.expected_since + wait_time) contact.unreachable_since = peer.expected_since;
 }
@@ -303,6 +320,8 @@ void FreshnessTracker::complete_summary(Summary& summary, RecordKind kind) {
     }
     return ids;
   };
+  signed_at_ = now;
+  is_presence_due_ = false;
   if (!is_roll_call_open()) challenges_.roll_call_version = 0;
   version_origin_ = std::chrono::milliseconds(summary.version) -
                     std::chrono::floor<std::chrono::milliseconds>(now.time_since_epoch());

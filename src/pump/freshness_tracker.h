@@ -56,6 +56,8 @@ class FreshnessTracker {
   void challenge_pump(NodeId pump_id, Instant time, bool needs_echo = false);
   /// Asks every pump for a recent summary, which shows all others who is missing.
   void start_roll_call();
+  /// This pump's clock may have lost time, so no bound grows until an echo of its next clock id.
+  void invalidate_clock();
   /// Challenges the pumps without a bound, and detects unreachable pumps.
   void run_timers();
 
@@ -81,6 +83,8 @@ class FreshnessTracker {
     SummaryVersion roll_call_version = 0;
     /// When this pump last challenged it, including by a repetition.
     std::optional<Instant> asked_at;
+    /// False from a fault of either clock until the next valid echo.
+    bool can_inherit = true;
     /// That challenge cannot rely on an earlier echo.
     bool needs_echo = false;
     /// Its latest one with that summary's version, until this pump has the same clock ids.
@@ -103,7 +107,9 @@ class FreshnessTracker {
   void expect_all_pumps();
   void take_latest_summary(Peer& peer, const Summary& summary, std::size_t size);
   /// `version` is that of the summary with `echo`.
-  void apply_echo(Peer& peer, const ClockEcho& echo, SummaryVersion version) const;
+  void apply_echo(Peer& peer, const ClockEcho& echo, SummaryVersion version);
+  /// Returns false, and asks for a new echo, if `heard_at` is later than the summary's arrival.
+  bool raise_bound(Peer& peer, Instant heard_at);
   /// Returns true if the peer's group echo has given a bound.
   bool match_group_echo(Peer& peer);
   /// Ends the challenges that the peer's bound answers.
@@ -125,12 +131,15 @@ class FreshnessTracker {
   Instant roll_call_until_{};
   /// When the first summary of a pump last arrived.
   std::optional<Instant> discovered_at_;
-  /// When a new clock id last arrived, and when those without an echo became many.
+  /// When a new clock id last arrived, and since when more than one has had no echo.
   Instant new_clock_at_{};
-  Instant many_clocks_at_{};
+  Instant several_clocks_at_{};
   /// Short summaries that replace long ones still wait behind those, so this never falls.
   Instant flood_ends_at_{};
   int listed_pump_count_ = 0;
+  Instant signed_at_{};
+  /// Another pump's roll call has arrived, and the last record is too old for those that hear it.
+  bool is_presence_due_ = false;
   bool is_roll_call_due_ = false;
   bool has_new_challenge_ = true;
 };

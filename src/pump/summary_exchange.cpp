@@ -74,6 +74,7 @@ void SummaryExchange::set_site_list(std::set<NodeId> listed_ids, std::set<NodeId
 }
 
 void SummaryExchange::handle_segment(NodeId origin, ByteView segment) {
+  detect_suspension();
   overlay_.handle_segment(origin, segment);
 }
 
@@ -388,6 +389,13 @@ void SummaryExchange::settle_silences() {
   }
 }
 
+void SummaryExchange::detect_suspension() {
+  const WallTime origin = read_wall_origin(context_);
+  if (origin - std::exchange(wall_origin_, origin) <= 1s) return;
+  freshness_.invalidate_clock();
+  publisher_.renew_clock_id();
+}
+
 void SummaryExchange::update_contacts() {
   freshness_.run_timers();
   const Instant overdue_before = get_time() - 2 * freshness_.get_timeout();
@@ -445,6 +453,7 @@ void SummaryExchange::check_missing_devices() {
 }
 
 void SummaryExchange::run_timers() {
+  detect_suspension();
   contacts_.update_listening();
   if (get_time() >= check_at_) {
     check_at_ = get_time() + kSummaryInterval;

@@ -110,6 +110,8 @@ class SummaryExchange final : private OverlayListener {
   void refine_order_times();
   /// Saves who was silent before each revocation, once no heal can change that.
   void settle_silences();
+  /// A suspended host stops its monotonic clock, which looks like a step of its wall clock.
+  void detect_suspension();
   void update_contacts();
   /// Repeats until every pump has completed the new state.
   void wake_paths();
@@ -131,6 +133,7 @@ class SummaryExchange final : private OverlayListener {
   /// Those of this pump's last summary.
   ConfirmationTable named_devices_;
   std::size_t own_id_count_ = 0;
+  WallTime wall_origin_ = read_wall_origin(context_);
   Instant check_at_{};
   Instant settle_at_{};
   Instant wake_at_ = kNever;

@@ -5,14 +5,11 @@
 #include "pump/statement.h"
 
 namespace fieldmesh {
-namespace {
 
 WallTime read_wall_origin(const PumpContext& context) {
   return context.wall_clock.get_wall_time() -
          std::chrono::floor<WallTime::duration>(context.clock.get_time().time_since_epoch());
 }
-
-}  // namespace
 
 SummaryPublisher::SummaryPublisher(const PumpContext& context, const SummarySource& source,
                                    const DeviceSigner& signer, SummaryOverlay& overlay,

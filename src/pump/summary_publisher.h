@@ -20,6 +20,9 @@ struct FarmView {
   std::function<bool(NodeId)> is_confirmed_elsewhere;
 };
 
+/// Returns the wall time at Instant{}.
+WallTime read_wall_origin(const PumpContext& context);
+
 class SummaryPublisher {
  public:
   SummaryPublisher(const PumpContext& context, const SummarySource& source,
@@ -40,6 +43,8 @@ class SummaryPublisher {
   void mark_outdated();
   /// Another pump holds this record of an earlier boot, whose clock was ahead.
   void skip_version(SummaryVersion version);
+  /// Makes a summary with a new clock id due.
+  void renew_clock_id() { is_version_due_ = true; }
   /// The state is new.
   void handle_state_change();
   void refresh_table();

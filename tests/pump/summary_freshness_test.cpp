@@ -81,11 +81,10 @@ TEST_P(SummaryFreshnessTest, QuestionsAtEveryPumpTakeTwoShortRecordsFromEach) {
   EXPECT_LE(counts.max_size, SummaryFragment::kMaxContentBytes);
 }
 
-TEST_P(SummaryFreshnessTest, RestartOfOnePumpTakesOneRecordFromEachOther) {
+TEST_P(SummaryFreshnessTest, RestartedPumpAndAllOthersGetNewBounds) {
   constexpr std::uint32_t kPumpCount = 24;
   create_pumps(kPumpCount, 1);
   run_for(150s);
-  environment.path.history.clear();
   const Instant restarted_at = environment.now;
   get_pump(12).restart_exchange();
   run_for(30s);
@@ -151,6 +150,60 @@ TEST_P(SummaryFreshnessTest, PumpsThatRestartInTurnAllGetBounds) {
   }
   run_for(25s);
   EXPECT_EQ(count_unproven_pairs(restarted_at - 10s), 0U);
+}
+
+TEST_P(SummaryFreshnessTest, OldRollCallAtAHealMakesNoRunningPumpUnreachable) {
+  constexpr std::uint32_t kPumpCount = 20;
+  create_pumps(kPumpCount, 1);
+  run_for(150s);
+  // Each side loses its links to the other, and answers its own roll call.
+  environment.path.settings.drop_filter = [](const Datagram& datagram) {
+    return (datagram.origin > NodeId{10}) != (datagram.destination > NodeId{10});
+  };
+  run_for(140s);
+  environment.path.settings.drop_filter = {};
+  for (int step = 0; step < 20; ++step) {
+    run_for(10s);
+    for (std::uint32_t id = 2; id <= 10; ++id)
+      ASSERT_FALSE(get_pump(1).get_report(NodeId{id}).unreachable_since) << id;
+  }
+  for (std::uint32_t id = 2; id <= kPumpCount; ++id)
+    EXPECT_FALSE(get_pump(1).get_report(NodeId{id}).unreachable_since) << id;
+}
+
+TEST_P(SummaryFreshnessTest, WithheldRecordDoesNotLookFreshAfterASuspendedHostResumes) {
+  create_pumps(2, 1);
+  run_for(100s);
+  get_pump(1).is_running = false;
+  run_for(30s);
+  get_pump(1).clock.lost_time += 30s;
+  environment.path.history.clear();
+  get_pump(2).exchange->get_publisher().set_host_status({.alarms = {{"disk_low"}}});
+  run_for(1s);
+  const std::vector<Datagram> withheld = environment.path.history;
+  run_for(29s);
+  const Instant asked_at = get_pump(1).clock.get_time();
+  run_for(1s);
+  get_pump(1).is_running = true;
+  for (const Datagram& datagram : withheld) deliver_datagram(datagram);
+  EXPECT_LT(get_pump(1).get_report(NodeId{2}).heard_at, asked_at - 1s);
+}
+
+/// A paused virtual machine loses the time on its wall clock too.
+TEST_P(SummaryFreshnessTest, ChallengesAreAnsweredAfterBothClocksHaveLostTime) {
+  create_pumps(3, 1);
+  run_for(70s);
+  SummaryPump& pump = get_pump(1);
+  pump.is_running = false;
+  run_for(30s);
+  pump.clock.lost_time = pump.clock.lost_wall_time = 30s;
+  pump.is_running = true;
+  for (int question = 0; question < 3; ++question) {
+    const Instant asked_at = pump.clock.get_time();
+    pump.exchange->challenge_pumps(asked_at);
+    run_for(5s);
+    EXPECT_GE(pump.get_report(NodeId{3}).heard_at, asked_at) << question;
+  }
 }
 
 TEST_P(SummaryFreshnessTest, ChangingTablesOfManyPumpsYieldToEachOther) {

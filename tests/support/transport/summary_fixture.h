@@ -6,16 +6,27 @@
 
 namespace fieldmesh::test {
 
+/// The clocks of a host that may have been suspended.
+struct SuspendableClock final : Clock, WallClock {
+  explicit SuspendableClock(TestEnvironment& test_environment) : environment(test_environment) {}
+  Instant get_time() override { return environment.now - lost_time; }
+  WallTime get_wall_time() override { return environment.get_wall_time() - lost_wall_time; }
+
+  TestEnvironment& environment;
+  std::chrono::seconds lost_time{};
+  std::chrono::seconds lost_wall_time{};
+};
+
 struct SummaryPump {
   SummaryPump(TestEnvironment& environment, NodeId id, Role role = Role::kPump)
-      : identity(environment.authority.issue_identity(environment, id, role,
+      : clock(environment),
+        identity(environment.authority.issue_identity(environment, id, role,
                                                       role == Role::kPump ? kNoNode : kPumpId)),
         revocations(flash, environment.crypto, identity.root_key, observer),
         network(environment.path, id),
         demand(environment, network),
-        context({environment, environment, environment.crypto, identity, revocations, network,
-                 observer},
-                environment, demand) {
+        context({clock, environment, environment.crypto, identity, revocations, network, observer},
+                clock, demand) {
     restart_exchange();
   }
 
@@ -52,6 +63,7 @@ struct SummaryPump {
 
   struct : Observer {
   } observer;
+  SuspendableClock clock;
   Identity identity;
   MemoryFlash flash;
   RevocationLog revocations;
