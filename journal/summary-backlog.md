@@ -54,6 +54,6 @@ The census of the lockout answer then arrived, and made the large fields worse. 
 A question at every pump at once can still make each start a roll call, whose echoes are explicit. With 200 nodes and 24 pumps, the rate takes 5 minutes to return after a power cut, because the
 statuses change and the direct links of the first minute stay.
 
-**Open: a strip.** An independent test of this change put 48 pumps on 4,156 x 461 m, and restarted 30. The rate stayed at 50 to 60 frames a second and node, and no lockout answer came in 700 s.
+**A strip,** which [statements and clock echoes](statements-and-clock-echoes.md) later fixed. An independent test of this change put 48 pumps on 4,156 x 461 m, and restarted 30. The rate stayed at 50 to 60 frames a second and node, and no lockout answer came in 700 s.
 A trace shows 3.5 links for each pump instead of 2.7, of up to 18 hops, opened for pumps that the first minutes had made unreachable. Their version lists alone are 85 segments a second, which all share
-one channel, while the backlog counts only summaries and so looks small. To try: a budget for all links of a pump, in hops. The expected failure is `test_strip_of_many_pumps_answers_after_a_power_cut`.
+one channel, while the backlog counts only summaries and so looks small. To try: a budget for all links of a pump, in hops. The test is `test_strip_of_many_pumps_answers_after_a_power_cut`.

@@ -12,4 +12,4 @@ take longer than that.
 
 **Cost.** With many pumps on a slow radio, the challenge timeout exceeds 60 s while summaries are long, and a dead pump is found later.
 
-**Tests.** `SummariesEndAfterAPowerCutOfEveryPumpOnTheSlowRadio`, `OneShortEchoAnswersTheRollCallsOfAColdStart`, `ChallengeOfOnePumpIsAnsweredByNoOther`, `BootSetTest`.
+**Tests.** `SummariesEndAfterAPowerCutOfEveryPumpOnTheSlowRadio`, `OneShortEchoAnswersTheRollCallsOfAColdStart`, `ChallengeOfOnePumpIsAnsweredByNoOther`, and for [the later design](../statements-and-clock-echoes.md) `SummaryFreshnessTest` and `test_strip_of_many_pumps_answers_after_a_power_cut`.
