@@ -82,6 +82,10 @@ while a deep overload drains. Each kind of repair keeps its own limit and backof
 | 4 sinkholes among 1,000 nodes, `gfsk-2m` | 16 | 11.5 s; 0 | 10.1 s; 0 |
 
 The first three rows include changes of the timeouts and links. The violation was a reading of 33 s, which two timeouts of 16 s explain.
+With the final limit on answers, the same 4 seeds of `sinkholes_10` gave 21 s and no violation, and 16 seeds of `insiders_600` gave 34 s and 4.
+
+In the random seeds 1 to 200, against the code before all of the district's changes, frames fell by 7%, and the reading p99 and median current changed by less than 1%.
+Seeds 98 and 188 fail in both. Seed 43, a strip of 156 hops, now has two late readings. Five builds in between passed it and three failed, so I could not name a cause.
 
 **Not solved.** Eight blackholes among 800 nodes, up to 35 hops from the pump, delay the slowest reading by 86 s on the mean of 12 seeds. A timeout there takes about 20 s, and only one within 16 s of the last flags its retry.
 With 26 s instead, it took 82 s, for 2.3 times the hops of checks.
