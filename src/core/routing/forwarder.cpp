@@ -426,11 +426,15 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
   last_turn_ = get_turn(first.packet);
   const bool has_backlog = track_backlog(now);
   const bool is_result = is_result_packet(first.packet, now);
+  // The radio also acknowledges a frame under a key that its node never gets. Expedited packets
+  // cross nearly every link at that time, and are asked for again sooner than a reading.
+  const bool may_lack_key =
+      flow != kExpeditedFlow && neighbor.shown_key_id != links_.keys.get_adopted_key().get_id();
   Flow call_flow = flow;
   Burst frames;
   for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {
     if (queued->state != State::kReady || queued->packet.get_flow() != flow) continue;
-    queued->packet.is_confirmable = confirmer_.is_confirmation_needed(now);
+    queued->packet.is_confirmable = may_lack_key || confirmer_.is_confirmation_needed(now);
     queued->packet.has_backlog =
         has_backlog || (queued->packet.is_confirmable && queue_.has_backlog());
     Packet packet = queued->packet;

@@ -39,6 +39,7 @@ class ForwarderTest : public testing::Test {
     mesh.run_for(1s);
     Neighbor& neighbor = *relay.find_session(id);
     neighbor.state = LinkState::kReady;
+    neighbor.shown_key_id = relay.get_links().keys.get_adopted_key().get_id();
     return neighbor;
   }
   void queue_packets(std::size_t count) {
@@ -93,6 +94,17 @@ TEST_F(ForwarderTest, CombinesWaitingConfirmationsForOnePump) {
   ASSERT_EQ(forwarder.get_queue().size(), 2U);
   const Packet& first = forwarder.get_queue().begin()->packet;
   EXPECT_EQ(ConfirmationReader(first.body).read_group().value().ids.size(), 3U);
+}
+
+TEST_F(ForwarderTest, KeepsAPacketUntilConfirmedIfItsNextHopHasNotShownTheKey) {
+  for (const bool has_shown_key : {true, false}) {
+    child.shown_key_id = has_shown_key ? links.keys.get_adopted_key().get_id() : kNoKeyId;
+    queue_packets(1);
+    forwarder.transmit_next(relay.get_time());
+    mesh.run_for(100ms);
+    forwarder.handle_transmit_result(&child, {.acknowledged_count = 1});
+    EXPECT_EQ(forwarder.get_queue().size(), has_shown_key ? 0U : 1U);
+  }
 }
 
 TEST_F(ForwarderTest, DetoursAroundAFailingLink) {
