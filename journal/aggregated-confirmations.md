@@ -30,8 +30,8 @@ Seed 1, two rotations each. The small cell's figure is the 99.9th percentile, be
 | Holds of at most 0.15 and 0.3 s, instead of 0.7 and 1.0 s | 0.98, 0.94 | 4.1, 4.7 (99.9%; holds by the subtree's height) |
 | **XOR of the tags in groups: 85 controllers in a frame instead of 26** | 0.73, 0.72 | 2.7, 3.0 (99.9%) |
 
-With short holds, up to 4 controllers were lost in 5 of 24 rotations, and once over 100. A sender under the drawn key had met a next hop with only the final one, or more than 4 frames had reached a next hop before its key.
-So a batch now waits for the final key, and the first ping follows a stall of 0.1 s instead of a fixed 2 s. About one rotation of the large cell in ten still loses a batch, to a late key or a lost session, and the pings then take 1 to 3 s.
+With short holds, 1 to 4 controllers were lost in 4 of 24 rotations, and over 100 in another. A sender under the drawn key had met a next hop with only the final one, or more than 4 frames had reached a next hop before its key.
+So a batch now waits for the final key, and the first ping follows a stall of 0.1 s instead of a fixed 2 s. About one rotation of the large cell in ten then still lost a batch, to [a late key](bugs/packets-lost-at-the-key-front.md) or a lost session, and the pings took 1 to 3 s.
 
 | Seed 2, large cell, mean of 4 rotations | The last confirmation |
 | --- | --- |
@@ -49,6 +49,33 @@ Other layouts, seed 5, three rotations each, from the last key to the last confi
 | 800 nodes at 250 kbit/s | 3.3 to 3.5 | 2.0 to 2.2 |
 | A yard of 300 nodes | 0.38 to 1.24 | 0.01 to 0.53 |
 | 1,500 nodes, a sinkhole is revoked (one rotation) | 0.78 | 0.32 |
+
+## Stalls at one relay
+
+With 40,000 nodes, the last confirmation still came after 1.33 to 1.93 s in five rotations (seed 4411), though 90% were in after 1.2 s. Three cells showed why:
+
+- An offer or a status held a relay's radio for up to 0.5 s. Its backoff window had grown to 1,024 slots, and each batch that arrived restarted it.
+- A relay with one feasible next hop and no common neighbour waited out each loss burst, although another neighbour had a path of its own.
+
+| 8,600 nodes, 3 pumps, 2 Mbit/s; 12 rotations each | The last confirmation, mean |
+| --- | --- |
+| Before | 1.16 |
+| Only windows of at most 64 slots while the mesh is awake | 1.11 |
+| Only detours through a loop-free alternate | 1.11 |
+| **Both** | 1.07, and 1.06 in 28 rotations |
+
+One late key accounts for 0.05 s of the first row, and 0.04 s of the third.
+
+## Results
+
+| Field | d79490c0, seed 7101: key; 90%; last confirmation | c3b9e85e, fresh seeds |
+| --- | --- | --- |
+| `full_40000` | 1.26; 1.73; 2.09 | 1.00 to 1.06; 1.15 to 1.20; **1.31 to 1.38** in four rotations. In a fifth, one node adopted after 1.65 s and confirmed after 1.77 s. |
+| A quarter of the district, two rotations | Not run | 1.3; 1.9 to 2.0; **2.5 and 2.6** |
+| `district_100000` | 2.61; 5.44; 22.1 | At 18902a46, before the priority and these two changes: 2.40; 3.60; 6.04 |
+
+**What stands in the way.** The last confirmation follows the key by 0.3 s with 40,000 nodes: 0.05 s of hold, and 20 to 35 hops of 10 ms, of which half are retries. In 3 of 10 rotations, one node gets the key 0.4 to 0.6 s late.
+In smaller fields, such a node had few links, or was sending a beacon while the wave passed, and waited for the last repair. A third kind was searching channel 8, which it now does not do during a wave.
 
 ## What a thief gains
 
