@@ -182,7 +182,9 @@ TEST_F(FailoverTest, LostAnswersDoNotStopTheBacklogToAQueueingStandby) {
   path.settings.latency = 4s;
   controller.send_messages(8);
   while (controller.acknowledged.empty()) run_for(1s);
-  path.settings.drop_filter = drop_downward;
+  path.settings.drop_filter = [&](const Datagram& datagram) {
+    return datagram.origin == standby_id;
+  };
   run_for(40s);
   EXPECT_EQ(standby.read_numbers(MessageKind::kStandby).size(), 3U);
 }
