@@ -23,6 +23,20 @@ FaultScenario make_lossy_grid(std::uint64_t seed) {
   return scenario;
 }
 
+TEST(FailedPumpTest, DrainLastsUntilAStandbyHasTheReadings) {
+  FaultMesh mesh(R"(
+    warmup_s = 30
+    duration_s = 20
+    field = { nodes = [[1, "pump", 0, 0], [2, "pump", 200, 0], [3, "controller", 90, 0]] }
+    traffic = { reading_interval_s = 5, commands_per_s = 0 }
+    [[event]]
+    at_s = 1
+    action = "kill"
+    nodes = [1]
+  )");
+  expect_all_acknowledged(mesh.expect_no_violation());
+}
+
 TEST(FailedPumpHeavyTest, MeshGoesQuietAndResumesWhenThePumpReturns) {
   constexpr std::uint32_t kNodeCount = kColumnCount * kRowCount;
   FaultScenario scenario = make_lossy_grid(1);

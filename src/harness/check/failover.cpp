@@ -36,6 +36,12 @@ bool has_had_standby(const Evidence& evidence, NodeIndex controller, NodeIndex p
   });
 }
 
+bool has_connected_standby(const Evidence& evidence, NodeIndex controller) {
+  return std::ranges::any_of(list_standby_nodes(evidence, controller), [&](NodeIndex standby) {
+    return evidence.truth.get_phases().back().can_exchange_messages(controller, standby);
+  });
+}
+
 ScenarioTime find_failover_deadline(const Evidence& evidence, const MessageRecord& reading,
                                     const std::function<bool(NodeIndex)>& can_take_load) {
   const NodeIndex controller = reading.source;

@@ -12,6 +12,9 @@ namespace fieldmesh::harness {
 bool has_had_standby(const Evidence& evidence, NodeIndex controller, NodeIndex pump,
                      ScenarioTime time);
 
+/// True if `controller` ends up connected to a standby in its identity.
+bool has_connected_standby(const Evidence& evidence, NodeIndex controller);
+
 /// Returns when a standby must have `reading`, because its pump is cut off until then. Returns
 /// kMaxTime if none must. `can_take_load` says whether a standby has the capacity.
 ScenarioTime find_failover_deadline(const Evidence& evidence, const MessageRecord& reading,

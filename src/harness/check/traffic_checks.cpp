@@ -4,6 +4,7 @@
 
 #include "harness/check/checks.h"
 #include "harness/check/delivery_deadlines.h"
+#include "harness/check/failover.h"
 
 namespace fieldmesh::harness {
 namespace {
@@ -163,7 +164,11 @@ void check_eventual_delivery(const Evidence& evidence, ViolationList& violations
 
 bool is_traffic_complete(const Evidence& evidence) {
   return std::ranges::none_of(evidence.messages, [&](const MessageRecord& message) {
-    return is_outstanding(evidence, message) || is_unread(evidence, message);
+    const bool awaits_standby =
+        message.kind == TrafficKind::kReading && is_pending(message) &&
+        !evidence.truth.loses_disk_after(message.source, message.send_time) &&
+        has_connected_standby(evidence, message.source);
+    return awaits_standby || is_outstanding(evidence, message) || is_unread(evidence, message);
   });
 }
 
