@@ -43,22 +43,28 @@ With the tenth year's thieves, history and restarts in the three cells:
 | --- | --- | --- | --- |
 | The above | 544 | 131; 159 | 3; 64 |
 | Few segments to a silent owner | 65 | 106; 148 | 0; 50 |
+| Restarted controllers prepare their session, and a lost reading is repeated at its timeout. Other positions, seed 79, and with the repairs of routing and links up to 758cbd8c. | 1 | 85; 122 | 0; 19 |
 
 A sinkhole beside a standby revived the dead pump's route. Each return of the route lifted the limit on segments to a silent owner, so 300 a second went to the thief, along the paths to both standbys.
-The slowest readings that remained were those of controllers that had restarted. They now prepare their session too, which was not run in this field.
+The slowest readings that remained were those of controllers that had restarted.
+
+A quarter of `district_tenth_year` at 4a9606f1 had 26 and 5 of 29,000 readings over 120 s, the slowest after 149 and 131 s (seeds 21 and 22). In the first, 5 of a standby's own took 61 to 70 s.
 
 **Oldest first** needed no scheduler. In the fourth row, guests on free paths had a transit of 7 s and sent their whole backlog, while those behind the full relays waited 36 to 60 s.
 A guest's own round trip cannot show that. The standby's own readings can, because they come from everywhere and carry their send times.
 
 **A synchronized cell** (`synchronized_failover`) took at most 88 s with the fifth row's code, on seed 31. But that code released the oldest reading when a third one arrived, so all guests sent
 at one instant, and their queue kept the standby's interval in force. The limit is now fixed at the previous send, and the standby spreads guests like its own controllers.
+Seed 77 then had two readings of up to 136 s. By the code, a lost reading waited for a probe and then for its pacing, so it is now repeated at its timeout. Seed 78 took at most 110 s, with a p99 of 82 s.
+In both, the guests did not catch up: their median stayed near 70 s on a path without queues. The standby had taken the spread of its own readings for a queue, but correcting that did not end it, and I did not trace it further.
 
 **Without a fault**, `district_100000` had a reading p99 of 3.2 s and no violation with the fourth row's code (seed 21, 90 s of traffic), against 9.1 s at d79490c0 (seed 7101).
-That includes fewer statuses and beacons. In one cell, the first timeouts in the 10 s after a rotation fell from 20 a second to 1.
+That includes fewer statuses and beacons. In one cell, the first timeouts in the 10 s after a rotation fell from 20 a second to 1,
+with a timeout of one route estimate instead of a quarter. It is now half of one, and lasts until the message is answered; that was not measured.
 
 ## Costs
 
-- While a standby is congested, and for about a minute afterwards, a guest's readings arrive after 60 to 75 s. A run can end with those undelivered and not yet due.
+- While a standby is congested, and for about a minute afterwards, a guest's readings arrive after 60 to 75 s. A simulation now drains until a standby has them; the runs above ended earlier.
 - A lost segment to a standby is repeated after up to 25 s instead of 13. A lost hello to the owner can wait as long.
 - A distant controller finds an owner that returns without a new route or boot tag after up to 150 s instead of 30.
 
@@ -70,7 +76,7 @@ That includes fewer statuses and beacons. In one cell, the first timeouts in the
 | A choice by load | The busier standby still gets 55% of the guests. Nine in ten hellos are sent before any answer shows a queue, and an advert has no spare field. A later change costs a second handshake. |
 | An earlier failover after a withdrawal | The withdrawal reaches the median controller after 35 s, and a pump that restarts in 40 s must keep its controllers. |
 | An end of the failover at the owner's first answer | The owner takes its readings in order, so new ones would wait behind the whole outage. |
-| A flow of their own for guests | It would protect the standby's own readings, of which 25 to 36 still take over 30 s. The packet has no spare bit. |
+| A flow of their own for guests | It would protect the standby's own readings, of which up to 36 took over 30 s in the later runs. The packet has no spare bit. |
 
 **Wrong guesses.** The handshakes looked too expensive, but only their copies were. And pacing by each guest's own round trip looked sufficient, but it was unfair.
 
