@@ -59,7 +59,7 @@ The slowest statements were not lost. They waited 4 to 6 s at a pump that had mi
 | **That, and the later offers above** | 2.3, 3.0, 3.4 | 38,800 |
 | Instead, [the last 8 that a pump awaits take every link](overlay-last-results-flooded.patch) | 2.3, 3.0, 3.9 | 59,500 |
 
-That patch applies to 18902a46, and `X_A=8` selects it.
+That patch applies to 18902a46, and `X_A=8` selects it. The first row is of an earlier commit; four variants of the relays on that commit had a slowest statement of 9.6 to 13.8 s.
 
 ## Twelve pumps
 
