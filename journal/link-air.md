@@ -51,6 +51,10 @@ The samples alone took another variant from 59 to 43 ms, and having no searches 
 A search keeps its sender from all other frames for 0.6 s, and one that succeeds makes both ends leave channel 0 for a part of the time. The field had 11,400 such visits a second without any jam, and 1,400 afterwards.
 The price is that a link under interference which is too weak to sense finds channel 8 about 2 s later.
 
+**The limit of 16 was a mistake, and is 4 again,** from a load of 48 instead of 192. At 8 or 16 samples, the visit to channel 8 before one sample overlaps an earlier one. The failures then start
+more searches, and so more visits. Random scenario 43, a strip of 156 hops, had 75,000 visits a second and messages that took 139 s. Its backlog lasted over a minute longer in each of four builds with 16 than in two with 4.
+With 4, `lossy_edge_pump` has 50, 49 and 54 ms a hop, and a p99 of 2.0, 2.2 and 2.4 s. The other figures here were measured with 16.
+
 | Set aside | Result |
 | --- | --- |
 | Busy relays never sleep | 52 instead of 59 ms, which is less than more samples gain, for 6.3 mA |
@@ -79,11 +83,10 @@ The later build includes that day's changes to routing and timeouts.
 | Its median current, mA | 1.13 | 0.69 |
 
 On six seeds of the steady field, the p99 current was 0.364 to 0.403 mA at d79490c0, and 0.343 to 0.374 mA some commits after dec1f3ca. The median stayed at 0.095 mA.
-One of two runs at dec1f3ca itself had 0.419 mA, with frequent visits to channel 8 whose cause was not traced.
+One of two runs at dec1f3ca itself had 0.419 mA, with frequent visits to channel 8, probably for the same reason as scenario 43.
 
-On 82 random scenarios, frames fell by 6 to 13% and no run had a violation. The slowest adoption changed by +3% (error 7%) in low power on the fast profiles, and by +20% (11%) with receivers always on.
+On 82 random scenarios, frames fell by 6 to 13% and no run had a violation; they exclude those that take over 8 s to simulate. The slowest adoption changed by +3% (error 7%) in low power on the fast profiles, and by +20% (11%) with receivers always on.
 Single runs move by 10 s in both directions with any change, and one that waits for a killed node causes most of that mean.
-Scenario 43, a strip of 156 hops, had one late message in the only build on which it ran, and was not traced.
 
 ## What stands in the way
 

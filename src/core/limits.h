@@ -201,8 +201,8 @@ inline constexpr Duration kConfirmationPeriod = 10min;
 inline constexpr int kWakeTimeStrobePeriods = 80;
 /// Each hop of a rotation takes about two intervals, and 250 hops must fit in 60 s.
 inline constexpr Duration kMaxSampleInterval = 64ms;
-/// From this load level, 6 packets a second, a relay samples twice as often, and twice again for
-/// each doubling of it, or its senders would collide. On a slower profile, the level has the same
+/// From this load level, 6 packets a second, a relay samples twice as often, and four times from
+/// twice that, or its senders would collide. On a slower profile, the level has the same
 /// airtime.
 inline constexpr int kBusyRelayLoad = 24;
 /// From this level, a relay cannot catch up on a backlog with samples alone.

@@ -19,7 +19,8 @@ constexpr unsigned kSearchAttemptPeriod = 4;
 /// On a congested channel, one request in this many has no gaps. A receiver beyond the congestion
 /// misses most others with its energy samples.
 constexpr unsigned kGaplessPeriod = 4;
-constexpr int kMaxSampleMultiplier = 16;
+/// At a higher rate, the visit to kAlternateControlChannel before a sample overlaps an earlier one.
+constexpr int kMaxSampleMultiplier = 4;
 constexpr std::uint16_t kUrgentBackoffSlotCount = 8;
 /// After this many failures, a neighbour that should be awake is strobed at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
