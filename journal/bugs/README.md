@@ -73,6 +73,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [`inbox --after` skipped messages of a controller that had lost its disk](controller-cursor-after-lost-disk.md)
 - [A controller's socket once refused connections](controller-socket-refused-once.md)
 - [A power loss took the database of a pump that had started from a copy](copied-directory-is-not-synced.md)
+- [The correction of a host's clock hid an overdue valve](corrected-clock-hides-overdue-valve.md)
 - [A corrected site name merged two sites for good](corrected-name-merges-sites.md)
 - [A corrupt anchor made send times 4,096 s early](corrupt-anchor-shifts-send-times.md)
 - [A corrupt order of a closed duty key returned as evidence](corrupt-duty-order-returns-as-evidence.md)
@@ -166,6 +167,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A gap remained after its readings had arrived](gap-remains-after-refill.md)
 - [A group command succeeded while a valve stayed open](group-command-misses-valves.md)
 - [A close was dropped as a duplicate of a block's command](group-request-id-collision.md)
+- [A controller of another pump withheld a pump's result](guest-withholds-a-result.md)
 - [A heal after many large orders misses its 60 s](heal-after-many-orders-is-late.md)
 - [The table of heard devices dropped ids in silence](heard-device-limit.md)
 - [Past 250 ids of duty keys, the root's order did not bring the key back](held-duty-ids-refuse-order.md)
@@ -231,6 +233,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [MQTT lost readings in a broker crash](mqtt-loses-readings-in-broker-crash.md)
 - [The bridge made no progress under commands or over short connections](mqtt-readings-make-no-progress.md)
 - [`state/conn` stayed `online` after a power loss](mqtt-state-stays-online.md)
+- [A named lockout lost "All reachable" after a restart and a later order](named-lockout-loses-its-answer.md)
 - [A fault of the node failed a good image, and a bad image or serial stopped updates](node-fault-fails-image.md)
 - [One damaged old reading stopped exports of later periods, and `prune`](old-damage-stops-recent-export.md)
 - [Upgraded nodes delivered nothing over a medium of 0.2.0](old-medium-carries-nothing.md)
@@ -250,9 +253,11 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [States beyond the id limit wore out the flash](oversized-order-wears-flash.md)
 - [A pump discarded its own write-ahead log, with acknowledged readings](own-log-taken-for-foreign.md)
 - [An MQTT open after a close of all valves was refused](own-work-taken-for-broker-stall.md)
+- [Timeouts towards a dead pump started route checks towards its standby](owner-timeouts-check-standby.md)
 - [The package lacked the known issues, and had dead links](package-lacks-known-issues.md)
 - [The package's units broke a restore, and an upgrade started a stopped node](package-restore-and-upgrade.md)
 - [Commands did not find the site list under the systemd units](packaged-site-list-not-found.md)
+- [Packets were lost at the front of a new key](packets-lost-at-the-key-front.md)
 - [A byte order mark became part of the passphrase](passphrase-file-with-byte-order-mark.md)
 - [A pause leaves water running, or comes late](pause-leaves-valve-open.md)
 - [An open that waited in a paused broker ran after its expiry](paused-broker-hides-wait.md)
@@ -299,9 +304,11 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A reply exceeded the socket's line](reply-exceeds-line.md)
 - [One route request exhausted a pump's sequence counter](request-exhausts-sequence.md)
 - [A controller forgot its only request id](request-id-forgotten.md)
+- [A route request turned the relays around](request-turns-relays-around.md)
 - [A restart before the first refill made a cursor skip readings](restart-before-refill-skips-readings.md)
 - [A controller's restart forgot which messages had been read](restart-forgets-read-messages.md)
 - [A restart made a waiting pump serve a withheld image](restart-releases-withheld-image.md)
+- [The warning of a restart caused queries for minutes](restart-warning-lasts-for-minutes.md)
 - [A cursor skipped readings after a restore of a disk that 0.3.0 had started empty](restore-before-refill-skips-readings.md)
 - [A restored pump had no token files](restore-deletes-new-tokens.md)
 - [A restore dropped programs and files, and ran under a station](restore-drops-programs-and-files.md)
@@ -309,6 +316,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A restore forgot revocations](restore-forgets-revocations.md)
 - [One restore raises `readings_unverified` for new controllers](restore-raises-unverified-gaps.md)
 - [A restore delivered a message that had failed unsent](restore-revives-failed-message.md)
+- [A restore brought back programs that were all deleted](restore-revives-last-deleted-program.md)
 - [A restore rolled the site list back](restore-rolls-back-site-list.md)
 - [A restored authority revoked the wrong device](restored-authority-stale-records.md)
 - [A restored authority accepted an edited site list, and activated an outdated block](restored-authority-trusts-too-much.md)
@@ -343,6 +351,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A restore of a later backup kept the programs of an earlier one](second-restore-keeps-older-programs.md)
 - [A second restore of `station.db` refused to start](second-restore-refuses-to-start.md)
 - [Send times were wrong by the length of a pump's restart](send-time-after-pump-restart.md)
+- [A send time was further off than its `sent_error_us`](send-time-exceeds-its-bound.md)
 - [A send time was minutes outside its bound](send-time-outside-its-bound.md)
 - [Series and codecs give wrong values](series-and-codecs-give-wrong-values.md)
 - [`service.db` stopped backups and pruning](service-database-stops-tools.md)
@@ -352,6 +361,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Opening block B also opened block B'](similar-blocks-open-together.md)
 - [A query by site got `cursor_pruned` although none of its readings was pruned](site-cursor-refused-after-prune.md)
 - [A query by site omitted readings or returned another site's](site-history-joined-by-name.md)
+- [A change of the site list disabled every codec](site-list-change-disables-codecs.md)
 - [A site list that failed to load once was never loaded](site-list-not-reloaded.md)
 - [Pages of a site's readings skipped some](site-pages-skip-readings.md)
 - [A pump refused readings from before a skip](skipped-readings-refused.md)
@@ -377,6 +387,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A replaced pump's successor reused its cursors](successor-reuses-cursors.md)
 - [A simulation's summary showed the end of the run as a lockout](summary-claims-lockout.md)
 - [After a power cut of many pumps, summaries saturated the mesh without end](summary-storm.md)
+- [After a suspend of its host, a pump took an old record for a new one](suspended-pump-accepts-old-record.md)
 - [The controller table showed a valve's stored position after a restart on a failing disk](table-ignores-unstored-doubt.md)
 - [A theft soon after a former pump's revocation raises a false `readings_lost`](theft-after-revoked-pump-claims-loss.md)
 - [Several revoked thieves delay a yard's traffic](thieves-jam-yard.md)

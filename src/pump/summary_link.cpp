@@ -427,8 +427,9 @@ std::vector<std::pair<Instant, RecordId>> SummaryLink::list_pushes(bool is_urgen
     if (is_selected(id, offer) && is_in_flight(id, offer))
       in_flight_count += offer.sent_segment_count;
   }
-  const bool has_room = in_flight_count < std::clamp(std::size_t{2} * route_cost_, kLinkWindowSize,
-                                                     kMaxLinkWindowSize);
+  const bool has_room =
+      in_flight_count <
+      std::clamp<std::size_t>(std::size_t{2} * route_cost_, kLinkWindowSize, kMaxLinkWindowSize);
   // While the peer acknowledges other records, a missing one is probably still queued on the path.
   const Instant stalled_at = acknowledged_at_ + get_timeout(0);
   std::vector<std::pair<Instant, RecordId>> pushes;
