@@ -15,6 +15,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [Where the store, the tests and the code for old files live](source-layout.md)
 - [What a report may leave out](report-figures.md)
 - [The district: three storms, and what is still missed](district.md)
+- [Where the district's time goes](district-time.md)
 - [Protocol version 8 is in the labels](protocol-version-8.md)
 - [What the fixes since 0.4.0 cost the main job](cost-of-the-proofs.md)
 
@@ -47,6 +48,9 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [Keeping the mesh awake for the confirmations](awake-mesh.md)
 - [A final lockout answer needs proof](lockout-proof.md)
 - [Summaries that do not answer congestion with more traffic](summary-backlog.md)
+- [One short statement from each pump](statements-and-clock-echoes.md)
+- [How a pump's statement reaches the others](overlay-records.md)
+- [Aggregated confirmations](aggregated-confirmations.md)
 - [The authority runs the node's code before it signs](node-model.md)
 
 ## Radio, links and battery
@@ -65,6 +69,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [Crowds](crowds.md)
 - [A pump's radio on a serial line](serial-radio.md)
 - [Where a busy relay's charge goes](relay-current.md)
+- [The air that links take](link-air.md)
 
 ## Routing and congestion
 
@@ -84,6 +89,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [A pump within its capacity beside an overloaded one](shared-overload.md)
 - [Removing the routes to a failed pump](route-withdrawal.md)
 - [The air around a pump](air-around-a-pump.md)
+- [Routing under the district's load](air-for-traffic.md)
 
 ## Readings, valves and failover
 
@@ -93,6 +99,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [Order across lost disks](lost-disks.md)
 - [Send times in a full frame](send-times.md)
 - [Failover to a standby](failover.md)
+- [The failover of a large cell](failover-of-a-large-cell.md)
 - [Moving controllers by a signed order](pump-assignments.md)
 - [Valve commands without a wall clock](valves.md)
 - [Valve commands by compare-and-set](valve-compare-and-set.md)
@@ -132,6 +139,8 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [A command for restores](restore-command.md)
 - [Checksums of rows in `station.db`](row-checksums.md)
 - [When one backup holds another](backup-containment.md)
+- [What clears an alarm](alarm-evidence.md)
+- [Sampling a series after it is filtered](series-sampling.md)
 
 ## Simulator and checks
 
