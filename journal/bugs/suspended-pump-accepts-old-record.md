@@ -9,6 +9,8 @@ The pump reduced a bound that was later than its record's arrival to that arriva
 
 **Fix.** A forward step of the wall clock makes the pump draw a new clock id, and no bound grows until it is echoed. A bound that is later than its arrival is rejected, and the challenge that follows makes the other pump discard its samples.
 
+The first fix repeated no challenge if that echo was lost, so a pump stayed unreachable in 1 of 3,200 random histories (seed 500250). It is now repeated like that of a pump without a bound.
+
 The same review read that a roll call which arrives minutes late makes a pump expect answers that nobody owes. No run showed it. A pump now answers any new roll call unless its last record is recent, and challenges a silent pump itself before it calls that unreachable.
 
 **Cost.** A roll call for each forward step of a wall clock, and one more statement from each pump when another dies. If both clocks lose time, as in a slew, a record that is withheld from then on can still look newer by that time.

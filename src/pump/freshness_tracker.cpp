@@ -149,7 +149,7 @@ void FreshnessTracker::take_latest_summary(Peer& peer, const Summary& summary, s
     new_clock_at_ = now;
   }
   // The attempts during its absence say nothing about a pump that has returned.
-  if (contact.unreachable_since && !contact.heard_at && peer.received_at < now - kLinkTimeout)
+  if (contact.unreachable_since && peer.lacks_echo() && peer.received_at < now - kLinkTimeout)
     peer.challenge_count = std::min(peer.challenge_count, 2U);
   peer.received_at = now;
   if (contact.heard_at && peer.can_inherit) {
@@ -189,7 +189,10 @@ bool FreshnessTracker::raise_bound(Peer& peer, Instant heard_at) {
 
 void FreshnessTracker::invalidate_clock() {
   own_clock_id_.reset();
-  for (auto& [id, peer] : peers_) peer.can_inherit = false;
+  for (auto& [id, peer] : peers_) {
+    peer.can_inherit = false;
+    peer.challenged_at = get_time();
+  }
 }
 
 bool FreshnessTracker::match_group_echo(Peer& peer) {
@@ -262,7 +265,7 @@ void FreshnessTracker::run_timers() {
   const Duration timeout = get_timeout();
   const bool is_busy = has_backlog();
   const auto lacks_bound = [](const auto& entry) {
-    return !entry.second.contact.heard_at && entry.second.version != 0;
+    return entry.second.lacks_echo() && entry.second.version != 0;
   };
   // Many missing echoes are probably queued, and the last few are probably lost.
   const bool may_repeat =
@@ -276,14 +279,14 @@ void FreshnessTracker::run_timers() {
 void FreshnessTracker::repeat_challenge(Peer& peer, Duration timeout) {
   const Instant now = get_time();
   const PumpContact& contact = peer.contact;
-  if (contact.heard_at) peer.challenge_count = 0;
+  if (!peer.lacks_echo()) peer.challenge_count = 0;
   // After the first attempt, only a new summary shows that another may succeed.
   const bool may_answer = !contact.challenged_at || peer.received_at > contact.challenged_at ||
                           peer.challenge_count < 2;
   const Duration backoff = compute_backoff(timeout, std::max(peer.challenge_count, 1U) - 1, 1h);
   // The other pumps have probably been discovering too.
   const Instant asked_at = std::max(peer.challenged_at, discovered_at_.value_or(Instant{}));
-  if (!contact.heard_at && may_answer && asked_at <= now - backoff) {
+  if (peer.lacks_echo() && may_answer && asked_at <= now - backoff) {
     peer.challenged_at = now;
     ++peer.challenge_count;
     start_challenge(peer, /*needs_echo=*/true);

@@ -94,6 +94,9 @@ class FreshnessTracker {
     /// When the last attempt to get a bound began.
     Instant challenged_at{};
     unsigned challenge_count = 0;
+
+    /// True if its later summaries get no bound without an echo.
+    bool lacks_echo() const { return !contact.heard_at || !can_inherit; }
   };
 
   Instant get_time() const { return context_.clock.get_time(); }
@@ -114,7 +117,7 @@ class FreshnessTracker {
   bool match_group_echo(Peer& peer);
   /// Ends the challenges that the peer's bound answers.
   static void apply_bound(Peer& peer);
-  /// Does nothing if the peer has a bound.
+  /// Does nothing unless the peer lacks an echo.
   void repeat_challenge(Peer& peer, Duration timeout);
   void detect_silence(Peer& peer, Duration timeout, bool is_busy);
   void start_roll_call(SummaryVersion version);
