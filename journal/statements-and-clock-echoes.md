@@ -58,6 +58,8 @@ Seconds to the last answer, seed 1, one run each. The rows add up. The overlay a
 | 2,400 nodes and 48 pumps at 250 kbit/s and 10% loss; all pumps fail 1 s after an order, for 10 s | The last answer 97 s after their return on seed 1, and with the last row above 88 and 74 s on seeds 2 and 3. After 5 minutes, 860 to 920 transmit requests a second, against 1,000 to 1,130 before the fault. |
 | 2,800 nodes and 64 pumps; one dies 1 s after an order | About 2.5 statements from each pump while the questions wait, and then only the statuses |
 
+`RandomLockoutHeavyTest`, unchanged, passes 3,600 further seeds on the final design.
+
 ## What failed
 
 - Statements first made both fields worse. A restarted pump took its own old statement for a clock that was ahead, and drew a new clock id, which is a roll call.

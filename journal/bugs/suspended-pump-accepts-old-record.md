@@ -15,4 +15,4 @@ The same review read that a roll call which arrives minutes late makes a pump ex
 
 **Cost.** A roll call for each forward step of a wall clock, and one more statement from each pump when another dies. If both clocks lose time, as in a slew, a record that is withheld from then on can still look newer by that time.
 
-**Tests.** `WithheldRecordDoesNotLookFreshAfterASuspendedHostResumes`, `ChallengesAreAnsweredAfterBothClocksHaveLostTime`. `OldRollCallAtAHealMakesNoRunningPumpUnreachable` also passes without the fix.
+**Tests.** `WithheldRecordDoesNotLookFreshAfterASuspendedHostResumes`, `ChallengesAreAnsweredAfterBothClocksHaveLostTime`, `EchoThatIsLostAfterAClockStepIsRequestedAgain`. `OldRollCallAtAHealMakesNoRunningPumpUnreachable` also passes without the fix.

@@ -206,6 +206,20 @@ TEST_P(SummaryFreshnessTest, ChallengesAreAnsweredAfterBothClocksHaveLostTime) {
   }
 }
 
+TEST_P(SummaryFreshnessTest, EchoThatIsLostAfterAClockStepIsRequestedAgain) {
+  create_pumps(2, 1);
+  run_for(100s);
+  environment.path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.origin == NodeId{2} && datagram.has_type(SegmentType::kSummaryFragment);
+  };
+  get_pump(1).clock.lost_wall_time = -60s;
+  run_for(200s);
+  environment.path.settings.drop_filter = {};
+  const Instant healed_at = environment.now;
+  run_for(150s);
+  EXPECT_GE(get_pump(1).get_report(NodeId{2}).heard_at, healed_at);
+}
+
 TEST_P(SummaryFreshnessTest, ChangingTablesOfManyPumpsYieldToEachOther) {
   constexpr std::uint32_t kPumpCount = 48;
   environment.path.settings.frame_time = 2ms;
