@@ -396,5 +396,7 @@ A model that had written none of them reviewed these, by reading unless a run is
 | Codec tests: three refusals are warnings | Accepted. The messages and the alarm remain, a controller of a lost block gets no other codec, and the API and the export must agree. A script that checks only the export's exit code no longer notices. |
 | The expected failures of the strip of 48 pumps, the deleted program's form, the oversized id and the broker's access list become tests | The same triggers, and the strip's scenario is unchanged. |
 | The limit of the last confirmation assumes 81 ids in a frame instead of 26, and a batch one byte longer | Accepted. The first lowers the limit. A frame holds about 85, and more in a small farm, so that term is still slightly above a true bound. |
-| The tracing of a confirmation's critical path | It only attributes time. No checker or existing scenario changed. |
+| The tracing of a confirmation's critical path | It only attributes time. No violation's rule and no existing scenario changed. |
+| The drain lasts until a connected standby has a dead pump's readings (956ae738) | Stricter: no deadline moved, and `drain_s` still ends the run. Earlier failover figures omit up to the last minute of readings. |
+| `LostAnswersDoNotStopTheBacklog...` drops the standby's answers; `ForwarderTest`'s neighbours have shown the key | Accepted. The first had dropped only the unreachable owner's. A new test covers a neighbour without the key. |
 | `src/radio`, `src/core/mac` | The medium, the profiles and the cost model are unchanged. The changes are the host's polling and serial port, and when a sender starts or gives up. |
