@@ -71,10 +71,12 @@ One late key accounts for 0.05 s of the first row, and 0.04 s of the third.
 | Field | d79490c0, seed 7101: key; 90%; last confirmation | c3b9e85e, fresh seeds |
 | --- | --- | --- |
 | `full_40000` | 1.26; 1.73; 2.09 | 1.00 to 1.06; 1.15 to 1.20; **1.31 to 1.38** in four rotations. In a fifth, one node adopted after 1.65 s and confirmed after 1.77 s. |
+| `full_40000`, seed 7101, at 35e9d61e | | 0.98 to 1.10; 1.16 to 1.22; **1.34 to 1.36** in four rotations, and 1.60; 1.16; 1.76 in a fifth |
 | A quarter of the district, two rotations | Not run | 1.3; 1.9 to 2.0; **2.5 and 2.6** |
 | `district_100000` | 2.61; 5.44; 22.1 | At 18902a46, before the priority and these two changes: 2.40; 3.60; 6.04 |
 
-**What stands in the way.** The last confirmation follows the key by 0.3 s with 40,000 nodes: 0.05 s of hold, and 20 to 35 hops of 10 ms, of which half are retries. In 3 of 10 rotations, one node gets the key 0.4 to 0.6 s late.
+**What stands in the way.** The last confirmation follows the key by 0.3 s with 40,000 nodes: 0.05 s of hold, and 20 to 35 hops of 10 ms, of which half are retries. In 4 of 15 rotations, one node gets the key 0.4 to 0.6 s late.
+Earlier commits have such rotations too. The short beacon leaves a sleeping node fewer statuses, and may have lengthened them: that was not compared on equal seeds.
 In smaller fields, such a node had few links, or was sending a beacon while the wave passed, and waited for the last repair. A third kind was searching channel 8, which it now does not do during a wave.
 
 ## What a thief gains
