@@ -194,6 +194,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Each kill during a file's replacement left a temporary file](killed-writes-leave-temporary-files.md)
 - [Late answers to order requests were dropped](late-answers-dropped.md)
 - [Messages are late on long lossy strips](late-messages-on-strips.md)
+- [A late replay was taken for a step of the clock](late-replay-is-taken-for-a-clock-step.md)
 - [A new command cleared `overdue`](later-command-clears-overdue.md)
 - [A lender failed untransmitted messages after a loan](lender-fails-messages-after-loan.md)
 - [A pump without the move order showed `closed` for an open valve](lender-without-order-shows-closed.md)

@@ -110,6 +110,11 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   const MessageId id = get_expected_id(header);
   const auto payload = open_segment({state.digest, id}, segment);
   if (!payload) return false;
+  // The reject starts a handshake, unless the segment is a replay.
+  if (header.is_message() && id >= record_->readings.request.position &&
+      receiver_->needs_handshake(header)) {
+    return false;
+  }
   const bool is_newest = header.counter > record_->highest_counter;
   if (is_newest) record_contact(header, state);
 

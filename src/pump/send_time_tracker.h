@@ -28,12 +28,18 @@ class SendTimeTracker {
   void handle_page_clock(const ClockSample& clock);
   /// Takes the clock of a report. Returns true if the controller needs a better origin.
   bool handle_report_clock(const ClockSample& clock);
+  /// True if the message with `header` shows either a step of the clock or a replay. Only a
+  /// handshake can tell which.
+  bool needs_handshake(const UpHeader& header) const;
   /// Returns the send time of the requested message, whose segment has `header`.
   Estimate take_send_time(const UpHeader& header);
   /// Returns zero if the time is unknown or implausible.
   PumpTime convert_send_time(TimeAnchor time) const;
 
  private:
+  /// True if a first sample at `uptime`, in a session of an earlier boot, is too late for a
+  /// transit.
+  bool is_unproven_step(Duration uptime) const;
   void add_sample(const ClockSample& clock);
   /// Moves the stored origin by each step of the wall clock since the last call.
   void follow_wall_clock();

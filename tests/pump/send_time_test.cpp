@@ -300,6 +300,20 @@ TEST_F(SendTimeTest, FollowsCorrectionOfTheWallClock) {
   expect_send_times();
 }
 
+TEST_F(SendTimeTest, LateReplayAfterARestartIsNotTakenForAStep) {
+  send_readings(2);
+  path.settings.drop_filter = drop_upward;
+  path.history.clear();
+  send_readings(1);
+  const Datagram withheld = path.history.front();
+  ASSERT_TRUE(parse_up_header(withheld.bytes).value().is_fresh);
+  run_for(20min);
+  pump.restart_node();
+  path.settings = {};
+  deliver_datagram(withheld);
+  expect_send_times();
+}
+
 TEST_F(SendTimeTest, FollowsASmallStepAtOnceWhileThePumpRuns) {
   send_readings(1);
   environment.wall_origin += 5min;
