@@ -58,3 +58,6 @@ The fault is rare: none of the seeds 21 to 260 had shown it. In the random seeds
 
 Protocol 8 changed the course of those three seeds, and none shows the cycle now. The five nodes of the first test show it in about one seed of six, if node 4 is jammed on `oqpsk-250k`.
 The expected failure runs 60 seeds of that first.
+
+**After the changes of links and routing for the district,** the five-node scenario under interference has no cycle in 400 seeds, against 12 at d79490c0, and the three random seeds have none. Which change ended it was not traced, and the
+campaign was not repeated. Seed 7019789 now has a late refill, and is an expected failure of its own. Its scenario violates some check on 4 of 8 seeds, both before and after.

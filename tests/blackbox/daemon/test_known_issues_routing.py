@@ -190,14 +190,17 @@ def test_loop_beside_a_yard_ends_within_30_s(bin_directory: Path, tmp_path: Path
         assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
 
 
-@mark_known_issue("a cycle of next hops can outlast 30 s under interference")
 def test_loop_under_interference_ends_within_30_s(bin_directory: Path, tmp_path: Path) -> None:
     path = write_scenario(tmp_path, JAMMED_LOOP_SCENARIO)
     for seed in range(1, 61):
-        check_violations(run_simulation(bin_directory, path, "--seed", seed), "routing_loop")
-    for seed in (7003033, 7018947, 7019789):
-        report = run_simulation(bin_directory, "--random", seed)
-        check_violations(report, "routing_loop", "traffic_flows")
+        assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
+    for seed in (7003033, 7018947):
+        assert not run_simulation(bin_directory, "--random", seed)["violations"]
+
+
+@mark_known_issue("a refill beside an overload outlasts the scenario")
+def test_overloaded_field_is_refilled_without_a_loop(bin_directory: Path) -> None:
+    check_violations(run_simulation(bin_directory, "--random", 7019789), "pump_refill")
 
 
 @mark_known_issue("short bursts look like congestion, so no sender tries the second channel")
