@@ -6,9 +6,12 @@
 
 **Cause.** A restarted pump resumes its sessions, and took a first sample that was over 10 minutes late for a step of its clock. But the first transmission of a reading can be lost, and replayed much later.
 
-**Fix.** The pump rejects such a message. A controller that has just sent it starts a handshake, which proves the step; it ignores the reject of a replay. The clock of such a report is ignored.
+**Fix.** The pump rejects such a message. A controller that has just sent it starts a handshake, which proves the step; it ignores the reject of a replay.
 Waiting for 8 samples, as for a smaller step, was tried first: it dated 7 readings on the old clock, and failed `FollowsCorrectionOfTheWallClock`.
+Ignoring such a report's clock too was undone after a review: an idle controller's origin would never follow a real step.
 
-**Cost.** One handshake for each controller, if the clock has stepped forward by over 10 minutes while the pump was off. An inventory page that is withheld for that long still moves the origin.
+**Cost.** One handshake for each controller, if the clock has stepped forward by over 10 minutes while the pump was off. If the reject is lost, the repeat is dated on the old clock, without a bound.
+
+**Still open.** A report or an inventory page that is withheld for that long still moves the origin. To try: any such sample makes the pump reject messages until a handshake, also beside a pending one.
 
 **Test.** `SendTimeTest.LateReplayAfterARestartIsNotTakenForAStep`.

@@ -56,20 +56,16 @@ void SendTimeTracker::handle_page_clock(const ClockSample& clock) {
 }
 
 bool SendTimeTracker::handle_report_clock(const ClockSample& clock) {
-  if (is_unproven_step(clock.now.time_since_epoch())) return false;
   add_sample(clock);
   return std::chrono::abs(to_unix_time(state_.position_time.origin) - to_unix_time(clock.origin)) >
          kMaxOriginError;
 }
 
 bool SendTimeTracker::needs_handshake(const UpHeader& header) const {
-  return header.is_fresh &&
-         is_unproven_step(expand_send_time(header.send_time_bits, state_.position_time.uptime));
-}
-
-bool SendTimeTracker::is_unproven_step(Duration uptime) const {
   const PumpTime origin = state_.position_time.origin;
-  if (session_start_ || origin_.get_origin() || origin == PumpTime{}) return false;
+  if (!header.is_fresh || session_start_ || origin_.get_origin() || origin == PumpTime{})
+    return false;
+  const Duration uptime = expand_send_time(header.send_time_bits, state_.position_time.uptime);
   const Duration now = context_.wall_clock.get_wall_time().time_since_epoch();
   return now - uptime - to_unix_time(origin) >= kMaxTransitTime;
 }

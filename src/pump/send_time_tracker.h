@@ -37,9 +37,6 @@ class SendTimeTracker {
   PumpTime convert_send_time(TimeAnchor time) const;
 
  private:
-  /// True if a first sample at `uptime`, in a session of an earlier boot, is too late for a
-  /// transit.
-  bool is_unproven_step(Duration uptime) const;
   void add_sample(const ClockSample& clock);
   /// Moves the stored origin by each step of the wall clock since the last call.
   void follow_wall_clock();
