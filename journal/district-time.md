@@ -68,3 +68,74 @@ its acknowledgement, at 15% loss. Interference between relays is not counted.
 | 3 | 4,664 | 155 | 989 | 216; 1,256 | 324; 2,334 |
 
 So the pump's radio is the limit, and not the relays: a cell takes under half of it, and a failover 55 to 64% of one standby's or 39 to 48% of two. A single chain of relays carries 90, so the load must spread over a pump's neighbours.
+
+## After
+
+Commit 7ec8c028. Each change's own gain is in its entry: [statements](statements-and-clock-echoes.md), [the overlay](overlay-records.md), [confirmations](aggregated-confirmations.md), [links](link-air.md),
+[routing](air-for-traffic.md) and [the failover](failover-of-a-large-cell.md). The limits of the last two phases are lower, because a frame holds more confirmations.
+
+**`district_100000`**, seed 8301:
+
+| Phase | Limit | 50% | 90% | Last | Computing | Sending | Waiting, and for what |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Key adopted | 0.55 | 1.42 | 2.19 | 2.57 | 3% | 2% | Asleep 55%, other nodes 23%, hold timer 6%, key 4% |
+| Confirmed at its pump | 0.65 | 2.02 | 3.00 | 14.4 | 3% | 2% | Asleep 40%, other nodes 39%, hold timer 5% |
+| Answer at each pump | 1.39 | 17.0 | 19.0 | 19.7 | Below 2% | Below 2% | Other nodes 88%, asleep 6% |
+
+**`district_tenth_year`**, seed 7101, cut off 45 s after the order:
+
+| Phase | Limit | 50% | 90% | Last | Computing | Sending | Waiting, and for what |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Key adopted | 0.63 | 1.95 | 2.63 | 5.81 | 5% | 2% | Asleep 36%, order 21%, other nodes 18%, key 8% |
+| Confirmed at its pump | 0.72 | 2.65 | 3.94 | 5,025 missing | 5% | 2% | Other nodes 39%, asleep 24%, order 14%, key 6% |
+
+Its last key waited 2.3 s for a repair. 39 s after the order, the sampled pump still lacked the results of 17 running pumps, which was not traced.
+
+| Thousands a second | Cold start, 10 to 20 s | Before the order | The 10 s after it | 40 to 50 s after it | Tenth year, the 10 s after it |
+| --- | --- | --- | --- | --- | --- |
+| Hops of readings, and of their repeats | | 53; 0.2 | 55; 1.9 | 53; 0.3 | 55; 17 |
+| Hops of confirmations | | | 22 | | 22 |
+| Hops between pumps | 1.9 | 0.7 | 14 | 1.2 | 6.5 |
+| Hops of route checks | 0.8 | 0.02 | 0.5 | 0.05 | 1.3 |
+| Hops of handshakes, keepalives, probes and control segments | 193 | 1.7 | 3.3 | 2.1 | 78 |
+| Requests for receipts | 28 | 60 | 86 | 65 | 77 |
+| Requests for link statuses | 48 | 9.1 | 62 | 7.8 | 242 |
+| Requests for route updates | 270 | 1.1 | 6.8 | 4.1 | 23 |
+| Beacons | 28 | 2.9 | 104 | 6.2 | 108 |
+
+### The steps
+
+`district_100000`, seed 7101, one run each. Each row includes those above it.
+
+| Commit | Adds | Last confirmation | Answer | Reading p99 | Late |
+| --- | --- | --- | --- | --- | --- |
+| d79490c0 | | 22.1 | 88.6 | 9.1 | 141 |
+| 18902a46 | Aggregated confirmations; fewer statuses, beacons, searches and checks | 6.0 | 81.0 | 3.7 | 1 |
+| a965ad38 | Statements; timeouts that follow the round trip; up to 16 samples at busy relays, which was later undone | 4.4 | 9.9 | 2.2 | 0 |
+
+### Alternating with 0.4.0
+
+Commits ff148ba6 and 4f266c83 on an idle machine, seeds 9301 to 9303. The second still has the 16 samples.
+
+| Field | Figure | 0.4.0 | After |
+| --- | --- | --- | --- |
+| `full_40000` | Last adoption, s | 1.51, 1.04, 1.16 | 1.12, 1.08, 1.00 |
+| | Answer, s | 2.92, 2.98, 3.04 | 2.21, 2.02, 2.00 |
+| | Slowest reading, s | 2.7, 3.1, 3.0 | 2.1, **4.8, 5.4** |
+| | Current, p50; p99, mA | 0.415; 0.72 | 0.381; 0.65 |
+| The district at a third of its distances, 11,111 nodes | Answer, s | 7.8, 7.2, 7.8 | 3.7, 4.6, 4.7 |
+| | Current, p99, mA | 1.10, 1.19, 0.97 | **2.00, 2.05, 2.02** |
+| `synchronized_failover` | Slowest reading, s | 196, 124, 167 | 87, 84, 90 |
+| | Late messages | 750, 7, 567 | 0, 0, 0 |
+
+At 7ec8c028, the same seeds of `full_40000` adopt in 1.05, 1.08 and 1.42 s and answer in 2.42, 2.02 and 2.08 s, and the slowest reading takes 3.1 s. `steady_40000`, seed 1401, draws 0.105 mA at p50 and 0.35 mA at p99.
+The doubled current with 64 close pumps was not traced; relays that stay awake for results are the suspect.
+
+### What stands in the way
+
+| Target | Measurement | To try |
+| --- | --- | --- |
+| The district's answer in 15 s | On seeds 8301 and 8302, 90% confirm in 3 s, but the last of one to three controllers waits 11.5 and 8.5 s for a repeat. The mesh then sleeps again, so the result takes 5.3 s. Hardly a ping is answered meanwhile. Four runs of earlier commits, on two other seeds, had no wait of that length, so it may be a regression. | Trace whether those controllers are awaited and pinged, and bisect from a965ad38. |
+| No late reading | Single readings take 25 to 30 s, at a p99 of 2.3 s. | A lost packet waits for a timeout that follows the loaded round trip. |
+| `full_40000` in 2 s | The last confirmation comes at 1.4 to 1.5 s, and its result takes 0.5 to 1.0 s. It crosses the field during the route refresh, at 6.5 ms a hop instead of 3.4. | A cheaper refresh. A later one would delay the recovery from a sinkhole. |
+| The cold start | It is unchanged, and takes two thirds of a run's wall time: 270,000 route updates a second. | |
