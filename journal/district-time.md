@@ -140,3 +140,8 @@ The doubled current with 64 close pumps was not traced; relays that stay awake f
 | The tenth year's 120 s and 60 s | On seeds 8402 and 8403, 338 and 111 of the failed pump's 40,000 readings take over 120 s, and 18 and 9 other messages over 60 s. Those go to a standby and to pump 3, each beside a sinkhole. | Pacing that sees a late sector of the standby's own cell; a split of the guests by load |
 | `full_40000` in 2 s | The last confirmation comes at 1.4 to 1.5 s, and its result takes 0.5 to 1.0 s. It crosses the field during the route refresh, at 6.5 ms a hop instead of 3.4. | A cheaper refresh. A later one would delay the recovery from a sinkhole. |
 | The cold start | It is unchanged, and takes two thirds of a run's wall time: 270,000 route updates a second. | |
+
+## The late confirmations
+
+**Question that needs a second machine.** What do the last controllers of seed 8301 wait for? One cell of 4,700 nodes does not show it: in 25 rotations, its last confirmation came after at most 2.4 s.
+One machine with 32 cores repeats that run with a trace of each batch and ping.
