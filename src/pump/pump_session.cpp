@@ -48,6 +48,13 @@ bool PumpSession::accepts_valve_query() const {
              context_.identity.get_id();
 }
 
+bool PumpSession::send_ping() const {
+  return !context_.is_either_revoked(controller_) &&
+         context_.network.send_segment(controller_,
+                                       context_.seal_control(record_->keys, {.is_ping = true}),
+                                       SegmentPriority::kNormal);
+}
+
 void PumpSession::handle_restore() {
   sender_.handle_restore();
   record_valve_doubt();

@@ -44,6 +44,8 @@ class PumpSession {
   bool can_send_standby_close() const {
     return has_keys() && record_->has_standby_role && valve_.get_sender().has_queued_close();
   }
+  /// Requires keys. Returns false if either end is revoked, or the network has no capacity.
+  [[nodiscard]] bool send_ping() const;
   /// Starts a new DiskGeneration, and ends the stored session so that the controller learns of it.
   void handle_restore();
   /// As ReadingReceiver::handle_state_change(). After a failed read, the next page or boot does it.

@@ -215,12 +215,7 @@ std::vector<ControllerStatus> PumpTransport::list_controllers() const {
 
 bool PumpTransport::send_ping(NodeId controller) {
   const auto session = sessions_.find(controller);
-  if (session == sessions_.end() || context_.is_either_revoked(controller)) return false;
-  const auto& record = session->second.get_record();
-  return session->second.has_session() &&
-         context_.network.send_segment(controller,
-                                       context_.seal_control(record->keys, {.is_ping = true}),
-                                       SegmentPriority::kNormal);
+  return session != sessions_.end() && session->second.has_session() && session->second.send_ping();
 }
 
 std::optional<PingResult> PumpTransport::find_ping_result(NodeId controller) const {

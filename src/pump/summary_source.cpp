@@ -59,32 +59,34 @@ PumpStatus build_pump_status(const PumpTransport& transport, const SessionMap& s
 
 SummarySource make_summary_source(PumpTransport& transport, const PumpContext& context,
                                   const SessionMap& sessions) {
-  return {.build_table = [&transport] { return build_confirmation_table(transport); },
-          .is_confirmation_due =
-              [&transport, &context, &sessions](NodeId id) {
-                const PumpSession& session = sessions.at(id);
-                return session.get_record().value().state_digest !=
-                           context.revocations.get_state().digest &&
-                       (session.is_on_standby() || !transport.is_moved_away(id));
-              },
-          .solicit_confirmation =
-              [&transport, &context](NodeId id) {
-                // The confirmation is then probably queued, and a ping would lengthen the queues.
-                if (context.demand.is_delayed()) return true;
-                return transport.send_ping(id) || context.network.has_segment_capacity();
-              },
-          .build_status =
-              [&transport, &context, &sessions] {
-                return build_pump_status(transport, sessions, context.wall_clock.get_wall_time(),
-                                         context.network.get_firmware_report().serial);
-              },
-          .find_contact_time =
-              [&sessions](NodeId id) {
-                const auto session = sessions.find(id);
-                return session != sessions.end() ? session->second.get_contact_time()
-                                                 : std::nullopt;
-              },
-          .is_waiting = [&transport] { return transport.get_quarantine().is_active(); }};
+  return {
+      .build_table = [&transport] { return build_confirmation_table(transport); },
+      .is_confirmation_due =
+          [&transport, &context, &sessions](NodeId id) {
+            const PumpSession& session = sessions.at(id);
+            return session.get_record().value().state_digest !=
+                       context.revocations.get_state().digest &&
+                   (session.is_on_standby() || !transport.is_moved_away(id));
+          },
+      .solicit_confirmation =
+          [&context, &sessions](NodeId id) {
+            // The confirmation is then probably queued, and a ping would lengthen the queues.
+            if (context.demand.is_delayed()) return true;
+            const PumpSession& session = sessions.at(id);
+            const bool answers_ping = session.has_session() || session.is_on_standby();
+            return (answers_ping && session.send_ping()) || context.network.has_segment_capacity();
+          },
+      .build_status =
+          [&transport, &context, &sessions] {
+            return build_pump_status(transport, sessions, context.wall_clock.get_wall_time(),
+                                     context.network.get_firmware_report().serial);
+          },
+      .find_contact_time =
+          [&sessions](NodeId id) {
+            const auto session = sessions.find(id);
+            return session != sessions.end() ? session->second.get_contact_time() : std::nullopt;
+          },
+      .is_waiting = [&transport] { return transport.get_quarantine().is_active(); }};
 }
 
 void handle_confirmation_batch(const PumpContext& context, SessionMap& sessions, ByteView segment) {

@@ -100,6 +100,27 @@ TEST_F(FailoverTest, ControllerConfirmsAStateToItsStandbyWithoutSeemingMoved) {
               testing::ElementsAre(TableEntry{kControllerId, TableEntry::kConfirmedAsGuest}));
 }
 
+TEST_F(FailoverTest, IdleGuestConfirmsAtOnceAndIsAskedIfThatIsLost) {
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  for (const bool is_lost : {false, true}) {
+    // After a more recent contact, the standby queries the valve, and the status confirms.
+    send_readings(1);
+    run_for(5s);
+    path.settings.drop_filter = [is_lost](const Datagram& datagram) {
+      return is_lost && datagram.has_type(SegmentType::kStateConfirmations);
+    };
+    path.history.clear();
+    const SignedOrder order = environment.authority.sign_rotation().value();
+    standby.apply_order(order);
+    controller.apply_order(order);
+    ASSERT_FALSE(standby.transport->list_controllers().at(0).has_current_key);
+    run_for(1s);
+    EXPECT_TRUE(standby.transport->list_controllers().at(0).has_current_key);
+    EXPECT_EQ(path.count_segments(SegmentType::kDownControl), is_lost ? 1U : 0U);
+  }
+}
+
 TEST_F(FailoverTest, AdvertisedButSilentOwnerIsLeftWithinAMinute) {
   path.silent_ids = {kPumpId};
   send_readings(1);

@@ -25,12 +25,14 @@ class ControllerTransport {
   bool is_segment_early(ByteView segment) const;
   void handle_segment(NodeId origin, ByteView segment);
   bool merge_segment(NodeId destination, Segment& segment) {
-    return confirmer_.merge_segment(destination, segment);
+    return confirmer_.merge_segment(destination, segment) ||
+           former_pumps_.get_confirmer().merge_segment(destination, segment);
   }
   void handle_receipt(NodeId origin, const Receipt& receipt);
   void handle_state_change();
   void handle_key_adoption(bool is_awaiting_final_key) {
     confirmer_.handle_key_adoption(is_awaiting_final_key);
+    former_pumps_.get_confirmer().handle_key_adoption(is_awaiting_final_key);
   }
 
   void run_timers();

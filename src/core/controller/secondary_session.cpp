@@ -47,7 +47,9 @@ void SecondarySession::handle_segment(NodeId origin, ByteView segment) {
   if (payload) standby_disk_generation_ = offered_disk_generation_;
   if (payload && type == SegmentType::kDownValve) return handle_valve_segment(*payload);
   const auto control = payload ? parse_down_control(*payload) : std::nullopt;
-  if (!control || !control->range_request) return;
+  if (!control) return;
+  is_keepalive_due_ |= control->is_ping;
+  if (!control->range_request) return;
   ranges_.handle_request(*control->range_request, control->echo);
   check_progress();
 }
@@ -107,7 +109,10 @@ void SecondarySession::handle_receipt(NodeId origin, const Receipt& receipt) {
 void SecondarySession::handle_state_change() {
   session_.record_state();
   if (is_active() && !is_former_pump(context_.pump_id)) end_exchange(/*is_complete=*/false);
-  if (is_on_standby()) ranges_.handle_state_change();
+  if (is_on_standby()) {
+    ranges_.handle_state_change();
+    confirmer_.handle_state_change();
+  }
   follow_failover();
 }
 
@@ -138,6 +143,7 @@ void SecondarySession::run_timers() {
   if (is_on_standby() && (outbox_.get_queued_count() > 0 || valve_.get_close_time()))
     session_.expedite_hello();
   while (is_active() && get_send_deadline() <= now) send_next_segment();
+  confirmer_.run_timers();
 }
 
 void SecondarySession::advance_holder_window() {
@@ -257,6 +263,7 @@ UpControl SecondarySession::take_page_control() {
 }
 
 void SecondarySession::send_next_segment() {
+  is_keepalive_due_ = false;
   // A standby has owed no answer until now.
   if (is_on_standby() && session_.is_open() && ranges_.is_idle()) restart_timeout({});
   if (!session_.is_open()) {
@@ -281,7 +288,8 @@ Instant SecondarySession::get_deadline() const {
   if (is_on_standby() && closer_id_ != kNoNode && is_failover_)
     deadline = std::min(deadline, standby_retry_at_);
   deadline = std::min(deadline, get_preparation_time());
-  if (is_active()) return std::min({deadline, timeout_at_, get_send_deadline()});
+  if (is_active())
+    return std::min({deadline, timeout_at_, get_send_deadline(), confirmer_.get_deadline()});
   visit_pumps([&](NodeId pump_id) { deadline = std::min(deadline, get_start_time(pump_id)); });
   return deadline;
 }
@@ -313,6 +321,7 @@ Instant SecondarySession::get_send_deadline() const {
   if (is_preparing_) return kNever;
   if (valve_.is_status_due(context_.pump_id) || refused_serial_) return Instant{};
   if (!is_on_standby() && ranges_.is_reconciled()) return kNever;  // It waits for closes.
+  if (is_on_standby() && is_keepalive_due_) return Instant{};
   if (!is_on_standby() || !ranges_.is_idle()) return ranges_.get_deadline();
   return std::min(ranges_.get_deadline(), session_.get_last_send_time() + kKeepaliveInterval);
 }
@@ -366,6 +375,7 @@ void SecondarySession::end_exchange(bool is_complete) {
   standby_disk_generation_.reset();
   offered_disk_generation_.reset();
   session_.reset_session();
+  confirmer_.discard_batch();
   outbox_.set_standby_id(kNoNode);
   context_.pump_id = kNoNode;
 }

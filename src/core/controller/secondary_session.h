@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/controller/range_sender.h"
+#include "core/controller/state_confirmer.h"
 #include "core/transport/device_reporter.h"
 #include "core/transport/flash_message_store.h"
 #include "core/valve/valve.h"
@@ -28,6 +29,8 @@ class SecondarySession final : private ControlSource {
   void handle_segment(NodeId origin, ByteView segment);
   void handle_receipt(NodeId origin, const Receipt& receipt);
   void handle_state_change();
+  /// Confirms each state to the standby of a failover, whose result waits for its guests too.
+  StateConfirmer& get_confirmer() { return confirmer_; }
   /// The current pump has accepted this boot's state. Until then, a restored disk may lack the
   /// revocation of a former pump, so no exchange starts.
   void confirm_state() { is_state_confirmed_ = true; }
@@ -141,6 +144,7 @@ class SecondarySession final : private ControlSource {
   const Standbys& standbys_;
   ControllerSession session_{context_};
   RangeSender ranges_{context_, session_, outbox_, *this};
+  StateConfirmer confirmer_{context_, session_};
   StaticVector<Exchange, kRouteCapacity> exchanges_;
   RateLimiter<kSecondarySessionRate> start_budget_;
   Instant timeout_at_{};
@@ -164,6 +168,8 @@ class SecondarySession final : private ControlSource {
   NodeId requester_id_ = kNoNode;
   /// A pump that holds a close. Its exchange lasts until the timeout.
   NodeId closer_id_ = kNoNode;
+  /// The standby has pinged for a lost confirmation, which any segment replaces.
+  bool is_keepalive_due_ = false;
   bool is_state_confirmed_ = false;
   bool is_failover_ = false;
   bool is_failover_expected_ = false;

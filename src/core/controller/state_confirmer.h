@@ -17,6 +17,8 @@ class StateConfirmer {
       : context_(context), session_(session) {}
 
   void handle_state_change();
+  /// The session now belongs to another pump.
+  void discard_batch() { batch_.clear(); }
   /// Restarts the hold, because the next hop may lack that key for a little longer.
   void handle_key_adoption(bool is_awaiting_final_key);
   /// As in NetworkClient.
