@@ -17,6 +17,8 @@ struct Consumption {
   Duration transmit_time{};
   /// In mA x s. The simulator includes the CPU and the flash.
   double charge_millicoulombs = 0;
+  /// Only the simulator counts these.
+  std::uint64_t frame_count = 0;
 };
 
 struct RadioSample {
@@ -52,6 +54,14 @@ struct StoredImage {
   ScenarioTime time{};
 };
 
+/// The frames that honest nodes send per second, in the interval that ends at `time`.
+struct FrameRates {
+  ScenarioTime time{};
+  double measured_per_s = 0;
+  /// In a run without the faults that have ended.
+  double undisturbed_per_s = 0;
+};
+
 struct Measurements {
   /// "sim" or "cluster".
   std::string backend;
@@ -69,6 +79,8 @@ struct Measurements {
   std::array<std::uint64_t, kAttackNames.size()> attack_attempts{};
   /// Empty if the back end does not ask the pumps.
   std::optional<std::vector<LockoutAnswer>> lockout_answers;
+  /// Empty if the back end does not measure them, or the scenario ends too soon after its events.
+  std::optional<FrameRates> final_frame_rates;
   /// The member `timing` of each traced rotation.
   std::map<const Step*, nlohmann::ordered_json> rotation_timings;
   std::vector<StoredImage> stored_images;

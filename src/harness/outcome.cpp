@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "harness/check/checks.h"
+#include "harness/check/recovery_checks.h"
 #include "harness/report/energy_report.h"
 #include "harness/report/field_report.h"
 #include "harness/report/history_file.h"
@@ -21,9 +22,9 @@ constexpr int kReportVersion = 1;
 /// Several reply timeouts. A host that is overloaded for long exceeds it in the cold start.
 constexpr Duration kMaxTolerableLag = 250ms;
 /// The checks with a deadline in real time. Every other one must pass on the slowest host.
-constexpr std::array kTimedChecks{"adoption_deadline", "key_agreement", "traffic_flows",
-                                  "eventual_delivery", "routing_loop",  "revoked_addressed",
-                                  "superseded_key"};
+constexpr std::array kTimedChecks{"adoption_deadline", "key_agreement",   "traffic_flows",
+                                  "eventual_delivery", "routing_loop",    "revoked_addressed",
+                                  "superseded_key",    "lockout_deadline"};
 
 double get_max_lag_s(const Json& report) {
   return report.value(Json::json_pointer("/medium/max_lag_s"), 0.0);
@@ -92,6 +93,7 @@ Json build_report(const Evidence& evidence, const TrafficReport& traffic,
   report["commands"] = traffic.describe_totals(TrafficKind::kCommand);
   report["recoveries"] = traffic.describe_recoveries();
   report["radio"] = describe_radio(measurements.radio_samples);
+  report["final_frame_rate"] = describe_frame_rates(measurements.final_frame_rates);
   report["drop_counts"] = describe_counts(kDropReasonNames, measurements.drop_counts);
   report["attack_attempts"] = describe_counts(kAttackNames, measurements.attack_attempts);
   report["timeline"] = traffic.describe_timeline(buckets);
@@ -122,6 +124,11 @@ Result<Outcome> finish_run(ScenarioRun& run, const Measurements& measurements,
   run.get_history().sort_events();
   const Evidence evidence(run, measurements.end_time, measurements.max_read_lag);
   ViolationList violations = check_promises(evidence);
+  if (measurements.lockout_answers)
+    check_lockout_deadline(evidence, *measurements.lockout_answers, violations);
+  if (measurements.final_frame_rates)
+    check_frame_rate(evidence, *measurements.final_frame_rates, measurements.stored_images,
+                     violations);
   for (const auto& [check, time, node, message] : measurements.violations) {
     violations.add_violation(check, time, node, "{}", message);
   }

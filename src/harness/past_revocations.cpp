@@ -57,7 +57,7 @@ bool save_past_key(Flash& flash, const RevocationLog& log, const EpochKey& key) 
 
 Result<PastRevocations> PastRevocations::create(const Scenario& scenario, const Field& field,
                                                 Authority& authority) {
-  const auto [id_count, order_count, duty_key_limit] = scenario.history;
+  const auto [id_count, order_count, duty_key_limit, missed_order_count] = scenario.history;
   PastRevocations past;
   if (id_count == 0 && duty_key_limit == 0) return past;
   past.first_id_ = to_underlying(std::ranges::max(field.get_nodes(), {}, &FieldNode::id).id) + 1;
@@ -73,6 +73,14 @@ Result<PastRevocations> PastRevocations::create(const Scenario& scenario, const 
   PageMap pages(past.flash_);
   RevocationLog log(pages, crypto, authority.get_root_key(), observer);
   for (std::size_t index = 0; index < order_count; ++index) {
+    if (index > 0 && index + missed_order_count == order_count) {
+      while (log.step_maintenance()) {
+      }
+      past.outdated_flash_ = past.flash_;
+      PageMap outdated_pages(past.outdated_flash_);
+      if (!save_past_key(outdated_pages, log, authority.derive_final_key().key))
+        return make_failure("[history]: cannot store the key after {} orders", index);
+    }
     const std::size_t begin = index * id_count / order_count;
     const std::span order_ids =
         std::span(ids).subspan(begin, (index + 1) * id_count / order_count - begin);

@@ -30,6 +30,8 @@ class PastRevocations {
   const std::vector<ByteVector>& get_orders() const { return orders_; }
   /// What each node starts with: those orders, and a key for their state.
   const MemoryFlash& get_flash() const { return flash_; }
+  /// As get_flash(), before the last HistorySettings::missed_order_count orders.
+  const MemoryFlash& get_outdated_flash() const { return outdated_flash_; }
 
  private:
   std::uint32_t epoch_ = 0;
@@ -37,6 +39,7 @@ class PastRevocations {
   std::vector<bool> is_revoked_;  // From `first_id_` on.
   std::vector<ByteVector> orders_;
   MemoryFlash flash_;
+  MemoryFlash outdated_flash_;
 };
 
 }  // namespace fieldmesh::harness

@@ -47,6 +47,7 @@ RadioSample RadioSampler::take_sample(ScenarioTime now, const radio::MediumCount
         stolen == stolen_nodes_.end() ? get_consumption(node) : stolen->second;
     total.transmit_time += consumption.transmit_time;
     total.charge_millicoulombs += consumption.charge_millicoulombs;
+    total.frame_count += consumption.frame_count;
   }
   return {now, counters, total};
 }

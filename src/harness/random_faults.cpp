@@ -34,10 +34,11 @@ class FaultGenerator {
   FaultGenerator(Sampler& sampler, const RandomField& field, double end_s)
       : sampler_(sampler), field_(field), end_s_(end_s) {}
 
-  std::string draw_events() {
+  std::string draw_events(int min_fault_count, int max_fault_count) {
     using Self = FaultGenerator;
     add_theft(draw_start_time());
-    for (int remaining = sampler_.draw_integer(2, 12); remaining > 0; --remaining) {
+    for (int remaining = sampler_.draw_integer(min_fault_count, max_fault_count); remaining > 0;
+         --remaining) {
       const auto add_fault = sampler_.draw_choice(
           {&Self::add_theft, &Self::add_revocation, &Self::add_rotations, &Self::add_crash,
            &Self::add_crash, &Self::add_crash_at_hand_over, &Self::add_reboot_loop,
@@ -52,6 +53,15 @@ class FaultGenerator {
       add_interference(sampler);
     if (update_sampler_.draw_boolean(0.2)) add_update(update_sampler_);
     return format_events();
+  }
+
+  std::string draw_limit_events(bool has_history) {
+    if (field_.pump_count > 3) {
+      for (int remaining = sampler_.draw_choice({1, 1, 2}); remaining > 0; --remaining)
+        add_many_pump_outage(draw_start_time());
+    }
+    if (has_history) add_history_loss(draw_start_time());
+    return draw_events(0, 4);
   }
 
   /// No thief attacks, so every lost reading is due to the moves and the disks.
@@ -323,6 +333,48 @@ class FaultGenerator {
     add_event(end_s_ + 1 + sampler_.draw_real(0.01, 10), std::move(event));
   }
 
+  // ---- Many pumps and large histories ----
+
+  /// Returns an eighth to all of the pumps, either adjacent or scattered.
+  IdSet draw_pump_group() {
+    std::vector<FieldNode> pumps(field_.nodes.begin(), field_.nodes.begin() + field_.pump_count);
+    if (sampler_.draw_boolean(0.5)) {
+      const Position center = draw_pump().position;
+      std::ranges::stable_sort(
+          pumps, {}, [&](const FieldNode& pump) { return get_distance_m(pump.position, center); });
+    }
+    IdSet ids;
+    const int eighth_count = sampler_.draw_choice({1, 4, 6, 8, 8});
+    for (const FieldNode& pump : std::span(pumps).first(pumps.size() * eighth_count / 8))
+      ids.insert(pump.id);
+    return ids;
+  }
+
+  /// Half of the outages start during a rotation.
+  void add_many_pump_outage(double time_s) {
+    const IdSet pumps = draw_pump_group();
+    if (sampler_.draw_boolean(0.5)) {
+      add_order(time_s, {}, draw_via());
+      time_s = draw_time_after(time_s, 0.02, 2);
+    }
+    const double end_time_s = draw_time_after(time_s, 4, 160);
+    if (sampler_.draw_boolean(0.2)) {
+      add_event(time_s, {Action::kPartition, pumps});
+      return add_event(end_time_s, {Action::kHeal});
+    }
+    add_event(time_s, {Action::kKill, pumps});
+    add_restart(end_time_s, pumps,
+                sampler_.draw_boolean(0.15) ? DiskMode::kEmpty : DiskMode::kKeep);
+  }
+
+  /// A group restarts with empty disks, or with those from within the history. The others may get
+  /// an order meanwhile.
+  void add_history_loss(double time_s) {
+    const IdSet nodes = sampler_.draw_boolean(0.5) ? draw_region(0.9) : draw_targets();
+    add_outage(time_s, nodes, sampler_.draw_choice({DiskMode::kEmpty, DiskMode::kSnapshot}));
+    if (sampler_.draw_boolean(0.5)) add_order(time_s, {}, draw_via());
+  }
+
   // ---- Moves ----
 
   void add_move(double time_s, Action action, const IdSet& nodes, NodeId pump_id) {
@@ -423,7 +475,12 @@ class FaultGenerator {
 }  // namespace
 
 std::string draw_fault_events(Sampler& sampler, const RandomField& field, double end_s) {
-  return FaultGenerator(sampler, field, end_s).draw_events();
+  return FaultGenerator(sampler, field, end_s).draw_events(2, 12);
+}
+
+std::string draw_limit_events(Sampler& sampler, const RandomField& field, double end_s,
+                              bool has_history) {
+  return FaultGenerator(sampler, field, end_s).draw_limit_events(has_history);
 }
 
 std::string draw_move_events(Sampler& sampler, const RandomField& field, double end_s) {

@@ -110,10 +110,13 @@ constexpr std::array<LayoutGenerator, 8> kGenerators{{{"uniform", draw_uniform_l
                                                       {"yard", draw_yard_layout}}};
 
 /// Assigns ids, which are sometimes sparse and large, and pumps, which are sometimes not nearest.
-std::vector<FieldNode> assign_roles(Sampler& sampler, Positions positions, int pump_count) {
+std::vector<FieldNode> assign_roles(Sampler& sampler, Positions positions, int pump_count,
+                                    int max_id) {
   const int count = static_cast<int>(positions.size());
-  const int id_stride = sampler.draw_choice({1, 1, 256, static_cast<int>(kMaxNodeId) / count});
-  const double far_pump_share = sampler.draw_choice({0.0, 0.0, 0.2});
+  const int id_stride = sampler.draw_choice({1, 1, std::min(256, max_id / count), max_id / count});
+  // A relay has routes to at most kRouteCapacity pumps.
+  const double far_pump_share =
+      std::cmp_greater(pump_count, kRouteCapacity) ? 0 : sampler.draw_choice({0.0, 0.0, 0.2});
   std::vector<FieldNode> nodes;
   for (int index = 0; index < count; ++index) {
     FieldNode node{.id = NodeId{static_cast<std::uint32_t>((index + 1) * id_stride)}};
@@ -150,15 +153,34 @@ std::optional<double> measure_mean_hop_count(const Field& field) {
 
 }  // namespace
 
-RandomField draw_field(Sampler& sampler, std::uint64_t seed) {
+RandomField draw_field(Sampler& sampler, std::uint64_t seed, int max_id) {
   const LayoutGenerator& generator = sampler.draw_element(kGenerators);
   while (true) {
     const int pump_count = sampler.draw_choice({1, 1, 2, 3});
     std::vector<FieldNode> nodes =
-        assign_roles(sampler, generator.draw_positions(sampler), pump_count);
+        assign_roles(sampler, generator.draw_positions(sampler), pump_count, max_id);
     if (const auto hop_count = measure_mean_hop_count(Field(nodes, kRandomRangeM, seed))) {
       return {generator.name, std::move(nodes), pump_count, *hop_count};
     }
+  }
+}
+
+RandomField draw_many_pump_field(Sampler& sampler, std::uint64_t seed, int max_id) {
+  // The cost of a run grows with the square of the count, so the large counts are rare.
+  const int max_pump_count = sampler.draw_boolean(0.02)
+                                 ? int{kMaxPumpCount}
+                                 : sampler.draw_choice({16, 16, 16, 24, 24, 32, 32, 40, 40, 56});
+  const int pump_count = std::min(sampler.draw_integer(max_pump_count / 2, max_pump_count * 5 / 4),
+                                  int{kMaxPumpCount});
+  const double stretch = sampler.draw_choice({1.0, 1.0, 2.5});
+  while (true) {
+    Positions positions =
+        draw_square(sampler, 2 * pump_count + sampler.draw_integer(4, 40), kUsualSpacingM);
+    for (Position& position : positions)
+      position = {position.x_m * stretch, position.y_m / stretch};
+    std::vector<FieldNode> nodes = assign_roles(sampler, std::move(positions), pump_count, max_id);
+    if (const auto hop_count = measure_mean_hop_count(Field(nodes, kRandomRangeM, seed)))
+      return {"many-pump", std::move(nodes), pump_count, *hop_count};
   }
 }
 

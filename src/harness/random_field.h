@@ -18,7 +18,9 @@ struct RandomField {
 };
 
 /// At least half of the controllers are connected under the link table of `seed`.
-RandomField draw_field(Sampler& sampler, std::uint64_t seed);
+RandomField draw_field(Sampler& sampler, std::uint64_t seed, int max_id = kMaxNodeId);
+/// As draw_field(), with 8 to kMaxPumpCount pumps that have a few controllers each.
+RandomField draw_many_pump_field(Sampler& sampler, std::uint64_t seed, int max_id);
 
 /// Returns the [field] table.
 std::string format_field(const RandomField& field);

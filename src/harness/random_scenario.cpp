@@ -17,6 +17,9 @@ constexpr double kFaultFreeTrafficS = 30;
 constexpr double kBackfillTrafficS = 420;
 constexpr std::size_t kMaxMoveFieldSize = 60;
 constexpr double kDrainS = 400;
+constexpr int kMaxHistoryIdCount = 64'000;
+/// The ids of a history follow those of the field, and must stay below kIndexedIdLimit.
+constexpr int kMaxIdBeforeHistory = 60'000;
 
 std::string_view draw_power(Sampler& sampler) {
   const bool is_low = sampler.draw_boolean(0.5);
@@ -25,8 +28,8 @@ std::string_view draw_power(Sampler& sampler) {
 
 std::string draw_traffic(Sampler& sampler, const RandomField& field, const RadioProfile& profile) {
   // Overload is affordable only on the slowest profile and a field of few hops.
-  const bool is_overloaded =
-      profile == kOqpsk250k && field.mean_hop_count < 5 && sampler.draw_boolean(0.3);
+  const bool is_overloaded = profile == kOqpsk250k && field.pump_count <= 3 &&
+                             field.mean_hop_count < 5 && sampler.draw_boolean(0.3);
   const double channel_share = is_overloaded ? sampler.draw_real(0.3, 0.6) * field.pump_count
                                              : sampler.draw_real(0.005, 0.04);
   double rate = channel_share / to_seconds(profile.get_airtime(kMaxAirFrameBytes));
@@ -40,7 +43,28 @@ std::string draw_traffic(Sampler& sampler, const RandomField& field, const Radio
   return fmt::format(
       "[traffic]\nreading_interval_s = {:.2f}\nreading_bytes = {}\nsynchronized = {}\n"
       "commands_per_s = {:.2f}\ncommand_zipf_exponent = {:.1f}\n",
-      interval_s, reading_bytes, is_synchronized, command_rate / field.pump_count, zipf_exponent);
+      interval_s, reading_bytes, is_synchronized,
+      std::max(command_rate / field.pump_count, field.pump_count > 3 ? 0.01 : 0), zipf_exponent);
+}
+
+/// True for one seed in ten. The seeds that tests and the journal name are excluded, so that they
+/// keep their scenarios.
+bool is_limit_seed(std::uint64_t seed) {
+  constexpr std::array<std::uint64_t, 14> kRecordedSeeds{2245,    3105,    7315,    10535,  17535,
+                                                         25725,   60625,   741935,  788745, 810085,
+                                                         1204795, 1404505, 3001285, 3001335};
+  const bool is_in_recorded_campaign = seed < 2000 || (seed >= 7'000'000 && seed < 7'020'000);
+  return seed % 10 == 5 && !is_in_recorded_campaign &&
+         std::ranges::count(kRecordedSeeds, seed) == 0;
+}
+
+/// The run's own orders must still fit in the order log.
+std::string draw_history(Sampler& sampler) {
+  const int revoked_count = sampler.draw_choice({1000, 8000, 8000, 25'000, kMaxHistoryIdCount});
+  const int order_count = sampler.draw_choice({8, 8, 60, 200});
+  const int missed_order_count = sampler.draw_integer(1, order_count - 1);
+  return fmt::format("\n[history]\nrevoked_count = {}\norder_count = {}\nmissed_order_count = {}\n",
+                     revoked_count, order_count, missed_order_count);
 }
 
 /// True if `field` is small, and each of its controllers can reach each of several pumps.
@@ -56,7 +80,12 @@ bool allows_moves(const RandomField& field, std::uint64_t seed) {
 std::string generate_random_scenario(std::uint64_t seed) {
   seed &= INT64_MAX;  // The largest integer of TOML.
   Sampler sampler(seed);
-  const RandomField field = draw_field(sampler, seed);
+  const bool is_at_limits = is_limit_seed(seed);
+  const bool has_many_pumps = is_at_limits && sampler.draw_boolean(0.5);
+  const bool has_history = is_at_limits && (!has_many_pumps || sampler.draw_boolean(0.2));
+  const int max_id = has_history ? kMaxIdBeforeHistory : int{kMaxNodeId};
+  const RandomField field = has_many_pumps ? draw_many_pump_field(sampler, seed, max_id)
+                                           : draw_field(sampler, seed, max_id);
   const RadioProfile profile = sampler.draw_choice({kGfsk2m, kGfsk2m, kGfsk1m, kOqpsk250k});
   const double loss = sampler.draw_choice({0.0, 0.05, 0.05, 0.1, 0.2});
   const std::string_view power = draw_power(sampler);
@@ -70,7 +99,9 @@ std::string generate_random_scenario(std::uint64_t seed) {
       seed, field.layout_name, fault_phase_s, warmup_s, fault_phase_s + kFaultFreeTrafficS, kDrainS,
       radio::get_profile_name(profile), kRandomRangeM, loss, power);
   text += draw_traffic(sampler, field, profile);
-  text += draw_fault_events(sampler, field, fault_phase_s);
+  if (has_history) text += draw_history(sampler);
+  text += is_at_limits ? draw_limit_events(sampler, field, fault_phase_s, has_history)
+                       : draw_fault_events(sampler, field, fault_phase_s);
   return text + '\n' + format_field(field);
 }
 

@@ -156,7 +156,7 @@ void read_radio(const TomlValue& table, Scenario& scenario) {
 }
 
 HistorySettings read_history(const TomlValue& table) {
-  table.check_keys({"revoked_count", "order_count", "duty_key_limit"});
+  table.check_keys({"revoked_count", "order_count", "duty_key_limit", "missed_order_count"});
   const auto limit = table.find_member("duty_key_limit");
   const auto revoked_count =
       limit && !table.find_member("revoked_count")
@@ -164,9 +164,11 @@ HistorySettings read_history(const TomlValue& table) {
           : table.get_member("revoked_count").read_integer(0, kMaxRevokedCount);
   const auto min_order_count = (revoked_count + kMaxOrderIdCount - 1) / kMaxOrderIdCount;
   const auto value = table.find_member("order_count");
-  return {revoked_count,
-          value ? value->read_integer(min_order_count, revoked_count) : min_order_count,
-          limit ? limit->read_integer(0, kMaxDutyIdCount) : 0};
+  const auto order_count =
+      value ? value->read_integer(min_order_count, revoked_count) : min_order_count;
+  const auto missed_count = table.find_member("missed_order_count");
+  return {revoked_count, order_count, limit ? limit->read_integer(0, kMaxDutyIdCount) : 0,
+          missed_count ? missed_count->read_integer(0, order_count) : 0};
 }
 
 TrafficSettings read_traffic(const TomlValue& table) {

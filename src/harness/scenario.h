@@ -207,6 +207,8 @@ struct HistorySettings {
   std::size_t order_count = 0;
   /// 0 if the root has issued no duty key.
   std::size_t duty_key_limit = 0;
+  /// If not 0, each node starts with a snapshot that lacks this many of the last orders.
+  std::size_t missed_order_count = 0;
 };
 
 /// Another authority's mesh, with the same radio settings and traffic.

@@ -1,6 +1,7 @@
 #include "harness/scenario_run.h"
 
 #include "harness/check/checks.h"
+#include "harness/check/recovery_checks.h"
 #include "harness/layout.h"
 #include "harness/random_streams.h"
 #include "harness/seeded_entropy.h"
@@ -66,7 +67,8 @@ Result<std::unique_ptr<ScenarioRun>> ScenarioRun::create(Scenario scenario) {
   run->authority_.set_pumps(list_seal_receivers(*run));
   FIELDMESH_TRY_ASSIGN(run->past_,
                        PastRevocations::create(run->scenario_, run->field_, run->authority_));
-  run->resolver_ = std::make_unique<StepResolver>(run->field_, run->authority_);
+  run->resolver_ = std::make_unique<StepResolver>(run->field_, run->authority_,
+                                                  run->scenario_.history.missed_order_count != 0);
   FIELDMESH_TRY(run->check_events());
   return run;
 }
@@ -141,11 +143,13 @@ const Step& ScenarioRun::add_step(Step step) {
   return steps_.emplace_back(std::move(step));
 }
 
-bool ScenarioRun::is_quiescent(ScenarioTime now) {
+bool ScenarioRun::is_quiescent(ScenarioTime now,
+                               const std::vector<LockoutAnswer>* lockout_answers) {
   if (get_next_step_time() != kMaxTime || workload_.get_next_time() != kMaxTime) return false;
   history_.sort_events();
   const Evidence evidence(*this, now, /*read_lag=*/{});
-  return is_traffic_complete(evidence) && are_keys_stable(evidence);
+  return is_traffic_complete(evidence) && are_keys_stable(evidence) &&
+         (lockout_answers == nullptr || are_lockouts_answered(evidence, *lockout_answers));
 }
 
 std::chrono::duration<double> ScenarioRun::get_wall_time() const {

@@ -14,6 +14,7 @@
 namespace fieldmesh::harness {
 
 class StepResolver;
+struct LockoutAnswer;
 
 /// Returns how long the node's radio has transmitted so far: RadioUsage::transmit_time.
 using TransmitTimeProbe = std::function<Duration(NodeIndex)>;
@@ -57,8 +58,9 @@ class ScenarioRun {
 
   /// True if the drain may end: no step or offer remains, every message between connected honest
   /// nodes is completed, and they agree on a key and have retired the earlier ones. It reads the
-  /// whole history, so call it about once per second from Scenario::duration on.
-  bool is_quiescent(ScenarioTime now);
+  /// whole history, so call it about once per second from Scenario::duration on. If
+  /// `lockout_answers` is not null, it must also have every answer that has a deadline.
+  bool is_quiescent(ScenarioTime now, const std::vector<LockoutAnswer>* lockout_answers = nullptr);
 
   std::chrono::duration<double> get_wall_time() const;
 

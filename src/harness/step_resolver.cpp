@@ -23,8 +23,10 @@ std::vector<NodeIndex> take_lowest(std::vector<NodeIndex> nodes, std::size_t cou
 
 }  // namespace
 
-StepResolver::StepResolver(const Field& field, Authority authority)
-    : field_(field), authority_(std::move(authority)), conditions_(field.get_node_count()) {}
+StepResolver::StepResolver(const Field& field, Authority authority, bool has_initial_snapshots)
+    : field_(field),
+      authority_(std::move(authority)),
+      conditions_(field.get_node_count(), {.has_snapshot = has_initial_snapshots}) {}
 
 Result<std::deque<Step>> StepResolver::resolve_event(const ScenarioEvent& event,
                                                      const TransmitTimeProbe& probe) {

@@ -11,7 +11,7 @@ namespace fieldmesh::harness {
 
 class StepResolver {
  public:
-  StepResolver(const Field& field, Authority authority);
+  StepResolver(const Field& field, Authority authority, bool has_initial_snapshots);
 
   /// Events must be passed in order. A revocation may yield an implicit steal before its own step.
   [[nodiscard]] Result<std::deque<Step>> resolve_event(const ScenarioEvent& event,

@@ -26,7 +26,8 @@ RadioUsage Coprocessor::compute_usage() {
   return {.listen_time = totals.awake_time - transmit_time,
           .transmit_time = transmit_time,
           .sleep_time = get_powered_time() - totals.awake_time,
-          .wake_up_count = totals.wake_up_count};
+          .wake_up_count = totals.wake_up_count,
+          .sent_frame_count = transceiver_.get_sent_frame_count()};
 }
 
 void Coprocessor::start_transmit(const TransmitRequest& request) {

@@ -46,6 +46,7 @@ struct RadioUsage {
   Duration transmit_time{};
   Duration sleep_time{};
   std::uint64_t wake_up_count = 0;
+  std::uint64_t sent_frame_count = 0;
 
   /// Returns the charge drawn, in mA x s.
   double get_charge_millicoulombs() const;

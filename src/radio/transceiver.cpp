@@ -117,6 +117,7 @@ void Transceiver::schedule_signal(const Signal& signal) {
 
 void Transceiver::record_signal() {
   transmit_time_ += signal_.end_time - signal_.start_time;
+  ++sent_frame_count_;
 
   const ByteView bytes = signal_.frame.bytes;
   MediumCounters& counters = environment_.counters;

@@ -59,6 +59,7 @@ class Transceiver final : public Phy {
   /// The signal that started last.
   const Signal& get_signal() const { return signal_; }
   Duration get_transmit_time() const;
+  std::uint64_t get_sent_frame_count() const { return sent_frame_count_; }
   void set_attenuation(std::uint8_t attenuation_db) { attenuation_db_ = attenuation_db; }
 
   /// Stops the timer and returns true if it is due. Replaced timers leave stale events behind. If
@@ -104,6 +105,7 @@ class Transceiver final : public Phy {
   std::uint8_t attenuation_db_ = 0;
   /// Counts each frame in full from its start.
   Duration transmit_time_{};
+  std::uint64_t sent_frame_count_ = 0;
 };
 
 }  // namespace fieldmesh::radio

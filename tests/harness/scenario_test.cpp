@@ -136,6 +136,37 @@ TEST(RandomScenario, IsValidAndCoversEveryActionAttackAndDiskMode) {
   EXPECT_EQ(bit_rates.size(), 3);
 }
 
+TEST(RandomScenario, FreshSeedsCoverManyPumpsAndLargeHistories) {
+  std::size_t max_pump_count = 0;
+  std::size_t max_outage_size = 0;
+  std::size_t max_revoked_count = 0;
+  std::set<DiskMode> history_disk_modes;
+  for (std::uint64_t seed = 500'005; seed < 520'000; seed += 10) {
+    const Scenario scenario = parse_scenario(generate_random_scenario(seed)).value();
+    max_pump_count = std::max(max_pump_count, scenario.field.pump_count);
+    max_revoked_count = std::max(max_revoked_count, scenario.history.revoked_count);
+    for (const ScenarioEvent& event : scenario.events) {
+      if (scenario.history.missed_order_count != 0) history_disk_modes.insert(event.disk);
+      if (event.action != Action::kKill) continue;
+      const auto& ids = std::get<std::vector<NodeId>>(event.nodes.value());
+      if (ids.size() == scenario.field.pump_count)
+        max_outage_size = std::max(max_outage_size, ids.size());
+    }
+  }
+  EXPECT_EQ(max_pump_count, kMaxPumpCount);
+  EXPECT_GT(max_outage_size, 2 * kRouteCapacity);
+  EXPECT_GE(max_revoked_count, 64'000);
+  EXPECT_EQ(history_disk_modes.size(), kDiskModeNames.size());
+}
+
+TEST(RandomScenario, RecordedSeedsHaveFewPumpsAndNoHistory) {
+  for (const std::uint64_t seed : {5, 1995, 17'535, 60'625, 7'000'005, 7'019'995}) {
+    const Scenario scenario = parse_scenario(generate_random_scenario(seed)).value();
+    EXPECT_LE(scenario.field.pump_count, 3) << seed;
+    EXPECT_EQ(scenario.history.revoked_count, 0) << seed;
+  }
+}
+
 TEST(RandomScenario, DependsOnlyOnTheSeed) {
   EXPECT_EQ(generate_random_scenario(5), generate_random_scenario(5));
   EXPECT_NE(generate_random_scenario(5), generate_random_scenario(6));

@@ -8,7 +8,7 @@
 namespace fieldmesh::harness {
 
 /// What the history proves to be on each node's disk, through snapshots and replaced disks.
-/// Nothing is assumed to survive on a corrupt disk.
+/// Nothing is assumed to survive on a corrupt disk, or to be in the snapshot from the history.
 template <typename Contents>
 class DiskModel {
  public:
@@ -20,7 +20,7 @@ class DiskModel {
     for (const NodeIndex node : step.nodes) {
       if (step.action == Action::kSnapshot) snapshots_[node] = disks_[node];
       if (!step.loses_disk()) continue;
-      disks_[node] = step.disk == DiskMode::kSnapshot ? snapshots_.at(node) : Contents{};
+      disks_[node] = step.disk == DiskMode::kSnapshot ? snapshots_[node] : Contents{};
     }
   }
 

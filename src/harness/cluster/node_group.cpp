@@ -47,6 +47,10 @@ Result<> NodeGroup::provision_nodes(const harness::ScenarioRun& run,
     // A daemon refuses a flash image without the manifest that names its owner.
     FIELDMESH_TRY(daemon::DataDirectory::open_directory(
         directory.get_data_directory(identity.get_id()), identity));
+    if (run.get_scenario().history.missed_order_count != 0) {
+      FIELDMESH_TRY(directory.write_flash(identity.get_id(), past.get_outdated_flash()));
+      FIELDMESH_TRY(directory.save_snapshot(identity.get_id()));
+    }
     FIELDMESH_TRY(directory.write_flash(identity.get_id(), past.get_flash()));
   }
   return {};

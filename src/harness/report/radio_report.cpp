@@ -60,6 +60,15 @@ Json describe_radio(std::span<const RadioSample> samples) {
           {"frames_by_type", totals.get_counts_by_type_name()}};
 }
 
+Json describe_frame_rates(const std::optional<FrameRates>& rates) {
+  if (!rates) return nullptr;
+  return {{"at_s", to_seconds(rates->time)},
+          {"frames_per_s", round_to_digits(rates->measured_per_s, 1)},
+          {"undisturbed_frames_per_s", round_to_digits(rates->undisturbed_per_s, 1)},
+          {"ratio",
+           round_to_digits(rates->measured_per_s / std::max(rates->undisturbed_per_s, 0.1), 2)}};
+}
+
 Json describe_radio_timeline(std::span<const RadioSample> samples, const TimeBuckets& buckets) {
   const auto list_rates = [&](std::uint64_t MediumCounters::*counter) {
     const auto read_counter = [&](const RadioSample& sample) {

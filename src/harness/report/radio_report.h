@@ -7,6 +7,7 @@
 namespace fieldmesh::harness {
 
 Json describe_radio(std::span<const RadioSample> samples);
+Json describe_frame_rates(const std::optional<FrameRates>& rates);
 
 /// Returns {"frames_per_s", "collisions_per_s"}.
 Json describe_radio_timeline(std::span<const RadioSample> samples, const TimeBuckets& buckets);

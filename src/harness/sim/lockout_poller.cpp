@@ -21,6 +21,13 @@ client::Json list_pump_revocations(const PumpNode& pump) {
           {"assignments", encode_assignments(order ? read_assignments(*order) : AssignmentMap{})}};
 }
 
+/// The cost of a poll grows with the square of the pump count. On a field of few controllers for
+/// each pump, it would exceed that of the nodes.
+int compute_interval_factor(const Field& field) {
+  const std::size_t pump_count = field.get_pumps().size();
+  return std::clamp(static_cast<int>(pump_count * pump_count / field.get_node_count()), 1, 8);
+}
+
 }  // namespace
 
 void LockoutPoller::handle_step(const Step& step) {
@@ -63,8 +70,10 @@ void LockoutPoller::poll_pumps(ScenarioTime now) {
     if (std::exchange(query.needs_handler, false)) nodes_[query.pump]->post_call([](Node&) {});
   }
   std::erase_if(queries_, [](const Query& query) { return query.is_answered; });
-  next_time_ = queries_.empty() ? kMaxTime
-                                : now + get_lockout_poll_interval(now - queries_.back().step->time);
+  next_time_ = queries_.empty()
+                   ? kMaxTime
+                   : now + compute_interval_factor(run_.get_field()) *
+                               get_lockout_poll_interval(now - queries_.back().step->time);
 }
 
 }  // namespace fieldmesh::harness

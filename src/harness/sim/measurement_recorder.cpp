@@ -57,7 +57,8 @@ auto MeasurementRecorder::read_nodes(Reader read_node) const {
 Consumption MeasurementRecorder::get_consumption(NodeIndex node) const {
   const radio::RadioUsage usage = nodes_[node]->get_radio_usage();
   const double cpu_charge = to_seconds(nodes_[node]->get_cpu().get_busy_time()) * kCpuCurrentMa;
-  return {usage.transmit_time, usage.get_charge_millicoulombs() + cpu_charge};
+  return {usage.transmit_time, usage.get_charge_millicoulombs() + cpu_charge,
+          usage.sent_frame_count};
 }
 
 RadioSample MeasurementRecorder::sample_radios(ScenarioTime now) {

@@ -19,6 +19,7 @@ class MeasurementRecorder {
   ScenarioTime get_next_time() const;
   /// Call at get_next_time().
   void take_samples(ScenarioTime now);
+  const std::vector<RadioSample>& get_radio_samples() const { return radio_samples_; }
   /// Returns everything except the violations and the adversary's results.
   Measurements collect_measurements(ScenarioTime now);
 

@@ -129,6 +129,8 @@ void SimulatedNode::replace_disk(DiskMode disk_mode) {
   if (disk_mode == DiskMode::kKeep) return;
   if (disk_mode == DiskMode::kCorrupt) return disk_.corrupt_flash(random_);
   Snapshot contents = disk_mode == DiskMode::kSnapshot && snapshot_ ? *snapshot_ : Snapshot{};
+  if (disk_mode == DiskMode::kSnapshot && !snapshot_)
+    contents.image.flash = world_.run.get_past_revocations().get_outdated_flash();
   disk_.restore_image(std::move(contents.image), random_.draw_bits());
   update_flash_.restore_contents(std::move(contents.update_contents));
   client_.set_inbox_cursor(contents.inbox_cursor);

@@ -59,6 +59,14 @@ Regions create_regions(World& world, NeighborNetwork* neighbor_network,
   return regions;
 }
 
+std::vector<RadioSample> simulate_radio_samples(SimulationOptions options, Scenario scenario) {
+  options.records_timing = false;
+  const auto run = ScenarioRun::create(std::move(scenario)).value();
+  Simulation simulation(*run, options);
+  simulation.run_until(run->get_scenario().get_end_time());
+  return simulation.get_radio_samples();
+}
+
 }  // namespace
 
 Simulation::Simulation(ScenarioRun& run, const SimulationOptions& options)
@@ -68,6 +76,8 @@ Simulation::Simulation(ScenarioRun& run, const SimulationOptions& options)
       regions_(create_regions(world_, neighbor_network_.get(), options)),
       nodes_(run.get_field().get_node_count()),
       recorder_(world_, regions_, nodes_, std::bind_front(&Simulation::visit_regions, this)),
+      frame_rate_monitor_(run, recorder_.get_radio_samples(),
+                          std::bind_front(simulate_radio_samples, options)),
       now_(world_.start_time),
       workers_(regions_.size() + 1, std::min(regions_.size(), options.max_thread_count)) {
   visit_regions([this](Region& region) {
@@ -105,13 +115,27 @@ void Simulation::run_to_end(const std::function<void()>& report_progress) {
     run_scenario(std::clamp(scenario.get_end_time(), get_time(), get_time() + 1s), kMaxTime);
     report_progress();
   } while (get_time() < scenario.get_end_time() &&
-           (get_time() < scenario.duration || !world_.run.is_quiescent(get_time())));
+           (get_time() < scenario.duration || advance_drain()));
+}
+
+bool Simulation::advance_drain() {
+  if (frame_rate_monitor_.is_pending(now_) ||
+      !world_.run.is_quiescent(now_, &lockout_poller_.get_answers()))
+    return true;
+  if (!frame_rate_monitor_.awaits_thieves()) return false;
+  // The checks count a stolen node as inactive, so this is no fault for them.
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (world_.adversary.is_stolen(node)) nodes_[node]->cut_power();
+  }
+  frame_rate_monitor_.handle_stopped_thieves(now_);
+  return true;
 }
 
 Measurements Simulation::collect_measurements() {
   deliver_reports();
   Measurements measurements = recorder_.collect_measurements(now_);
   measurements.lockout_answers = lockout_poller_.get_answers();
+  measurements.final_frame_rates = frame_rate_monitor_.measure_rates(now_);
   if (timing_recorder_) {
     timing_recorder_->end_trace(now_);
     measurements.rotation_timings = timing_recorder_->get_timings();

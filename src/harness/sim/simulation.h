@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "harness/sim/frame_rate_monitor.h"
 #include "harness/sim/lockout_poller.h"
 #include "harness/sim/measurement_recorder.h"
 #include "harness/sim/neighbor_network.h"
@@ -44,6 +45,9 @@ class Simulation {
   void run_to_end(const std::function<void()>& report_progress = [] {});
   /// Returns the input of finish_run().
   Measurements collect_measurements();
+  const std::vector<RadioSample>& get_radio_samples() const {
+    return recorder_.get_radio_samples();
+  }
 
   /// Throws std::bad_optional_access if the field has no node `id`.
   SimulatedNode& get_node(NodeId id);
@@ -57,6 +61,8 @@ class Simulation {
   }
 
  private:
+  /// Returns false if the drain may end.
+  bool advance_drain();
   /// The caller applies no fault of its own before `fault_horizon`.
   void run_scenario(ScenarioTime limit, ScenarioTime fault_horizon);
   /// Stops before the samples and offers at `step_time`.
@@ -87,6 +93,7 @@ class Simulation {
   MeasurementRecorder recorder_;
   LockoutPoller lockout_poller_{world_.run, nodes_,
                                 std::bind_front(&Simulation::visit_regions, this)};
+  FrameRateMonitor frame_rate_monitor_;
   std::optional<TimingRecorder> timing_recorder_;
   /// The time that every region has reached, or is running to.
   alignas(kCacheLineBytes) ScenarioTime now_;
