@@ -14,6 +14,7 @@ FarmRecords convert_farm_records(const SiteList& list) {
   for (const Site& site : list.sites) {
     records.revoked_ids.insert(site.replaced_ids.begin(), site.replaced_ids.end());
     if (site.is_spare) records.spare_ids.insert(site.id);
+    if (site.role == Role::kPump) records.pump_ids.insert(site.id);
     if (site.role != Role::kController || site.is_spare) continue;
     records.provisioned_pumps[site.id] = site.pump_id;
     for (const NodeId id : site.replaced_ids) records.provisioned_pumps[id] = site.pump_id;

@@ -43,7 +43,8 @@ Json HostReporter::report_alarms(Request& request) {
 void HostReporter::set_site_list(const FarmRecords& records) {
   std::set<NodeId> listed_ids = records.spare_ids;
   for (const auto& [id, pump_id] : records.provisioned_pumps) listed_ids.insert({id, pump_id});
-  node_.get_summary_exchange().set_site_list(std::move(listed_ids), records.revoked_ids);
+  node_.get_summary_exchange().set_site_list(std::move(listed_ids), records.revoked_ids,
+                                             records.pump_ids);
 }
 
 void HostReporter::update_status(std::optional<Bytes<4>> site_list_revision) {

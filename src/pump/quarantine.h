@@ -27,6 +27,7 @@ struct FarmRecords {
   std::map<NodeId, NodeId> provisioned_pumps;
   /// A spare may have been switched on once, and be in storage again.
   std::set<NodeId> spare_ids;
+  std::set<NodeId> pump_ids;
 };
 
 struct QuarantineStatus {

@@ -68,9 +68,20 @@ void SummaryExchange::set_listed_pumps(const std::map<NodeId, NodeId>& pump_ids)
   handle_attachment();
 }
 
-void SummaryExchange::set_site_list(std::set<NodeId> listed_ids, std::set<NodeId> replaced_ids) {
+void SummaryExchange::set_site_list(std::set<NodeId> listed_ids, std::set<NodeId> replaced_ids,
+                                    std::set<NodeId> pump_ids) {
   census_.set_site_list(std::move(listed_ids), std::move(replaced_ids));
+  listed_pump_ids_ = std::move(pump_ids);
+  add_missing_pumps();
   ++revision_;
+}
+
+void SummaryExchange::add_missing_pumps() {
+  for (const NodeId id : listed_pump_ids_) {
+    if (id != own_report_.pump_id && !peers_.contains(id) &&
+        heard_devices_.get_reporters().find_pump(id) && !context_.is_either_revoked(id))
+      handle_pump(id);
+  }
 }
 
 void SummaryExchange::handle_segment(NodeId origin, ByteView segment) {
@@ -199,6 +210,7 @@ void SummaryExchange::take_latest_record(Peer& peer, const Summary& summary) {
       if (id != own_report_.pump_id)
         heard_devices_.add_missing_device(id, is_revoked ? reporter : kNoNode);
     }
+    if (!summary.missing_devices.empty()) add_missing_pumps();
   }
   apply_table(peer, summary);
 }

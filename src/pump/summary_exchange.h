@@ -17,8 +17,9 @@ class SummaryExchange final : private OverlayListener {
   /// Takes the pump of each controller in the site list. Most tables differ little from that list,
   /// so pumps that have the same one exchange only the differences.
   void set_listed_pumps(const std::map<NodeId, NodeId>& pump_ids);
-  /// As in DeviceCensus.
-  void set_site_list(std::set<NodeId> listed_ids, std::set<NodeId> replaced_ids);
+  /// As in DeviceCensus. `pump_ids` are those of the list's pumps.
+  void set_site_list(std::set<NodeId> listed_ids, std::set<NodeId> replaced_ids,
+                     std::set<NodeId> pump_ids);
   void handle_segment(NodeId origin, ByteView segment);
   void handle_state_change();
   void run_timers();
@@ -80,6 +81,9 @@ class SummaryExchange final : private OverlayListener {
   void handle_attachment() override;
   void handle_link_loss(NodeId pump_id) override;
 
+  /// Introductions are not stored, so a dead pump may be known only as a missing device. It is
+  /// excused only if every pump has challenged it, and only the site list can prove its role.
+  void add_missing_pumps();
   void take_statement(Peer& peer);
   /// Takes a record of `size` bytes.
   void handle_record(const Summary& summary, std::size_t size);
@@ -127,6 +131,7 @@ class SummaryExchange final : private OverlayListener {
   SummaryPublisher publisher_;
   PumpReport own_report_;
   std::map<NodeId, Peer> peers_;
+  std::set<NodeId> listed_pump_ids_;
   std::uint64_t revision_ = 0;
   /// A table of another pump has gained or lost an id since the last check for missing devices.
   bool has_new_ids_ = true;

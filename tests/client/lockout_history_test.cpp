@@ -65,6 +65,20 @@ TEST_F(LockoutHistoryTest, EmptyPumpNamesEveryDeviceThatAnotherKnows) {
   EXPECT_EQ(answer.unconfirmed_controllers.size(), 72U);
 }
 
+TEST_F(LockoutHistoryTest, EmptyPumpExcusesADeadOneThatNobodyCanIntroduce) {
+  farm.get_pump(3).stop_daemon();
+  farm.get_pump(1).stop_daemon();
+  farm.get_pump(1).start_daemon();
+  replace_disk(2);
+  farm.get_pump(2).exchange->set_site_list({}, {}, {NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}});
+  farm.run_for(10min);
+  farm.submit_revocation(kStolenController, farm.get_pump(1));
+  farm.run_for(2s);
+  EXPECT_EQ(wait_for_answer(), "All reachable");
+  EXPECT_FALSE(farm.get_pump(2).exchange->get_heard_devices().contains_pump(NodeId{4}))
+      << "a listed pump that nobody has heard is not installed yet";
+}
+
 TEST_F(LockoutHistoryTest, InventedDevicesCountOnlyUntilTheirPumpIsReplaced) {
   // Pump 1 learns of them only as missing devices, which have no reporter.
   farm.get_pump(1).stop_daemon();
@@ -86,7 +100,7 @@ TEST_F(LockoutHistoryTest, InventedDevicesCountOnlyUntilTheirPumpIsReplaced) {
   std::set<NodeId> listed_ids;
   for (const Site& site : sites) listed_ids.insert(site.id);
   for (const std::uint32_t id : {1, 2})
-    farm.get_pump(id).exchange->set_site_list(listed_ids, {NodeId{3}});
+    farm.get_pump(id).exchange->set_site_list(listed_ids, {NodeId{3}}, {NodeId{1}, NodeId{2}});
   EXPECT_EQ(wait_for_answer(sites), "Yes");
 }
 

@@ -107,6 +107,9 @@ void SimulatedNode::create_firmware() {
                                        wall_clock, client_);
     FarmRecords records{.provisioned_pumps = list_field_pumps(world_.run.get_field())};
     pump_->get_summary_exchange().set_listed_pumps(records.provisioned_pumps);
+    for (const NodeIndex pump : world_.run.get_field().get_pumps())
+      records.pump_ids.insert(world_.run.get_field().get_id(pump));
+    pump_->get_summary_exchange().set_site_list({}, {}, records.pump_ids);
     // The operator confirms the pumps of a new farm.
     if (std::exchange(has_booted_, true)) {
       pump_->get_quarantine().start_quarantine(/*is_restored=*/false, std::move(records));
