@@ -70,6 +70,16 @@ std::map<NodeIndex, OpenQuery> list_open_queries(const Evidence& evidence,
   return queries;
 }
 
+/// True if a message of an overloaded pump is still unacknowledged after `time`, past its deadline
+/// without the overload. The confirmations and summaries wait in the same queues.
+bool has_overload_backlog(const Evidence& evidence, ScenarioTime time) {
+  const DeliveryDeadlines deadlines(evidence);
+  return std::ranges::any_of(evidence.messages, [&](const MessageRecord& message) {
+    return message.is_accepted() && deadlines.is_overloaded(message.get_pump()) &&
+           message.ack_time > std::max(time, deadlines.get_base_deadline(message));
+  });
+}
+
 /// Describes a backlog that may still be sent in the interval before `time`, and that the
 /// undisturbed run lacks.
 std::optional<std::string> find_lasting_backlog(const Evidence& evidence, ScenarioTime time) {
@@ -114,6 +124,11 @@ void check_lockout_deadline(const Evidence& evidence, std::span<const LockoutAns
   for (const auto& [pump, query] : list_open_queries(evidence, answers)) {
     const auto [step, deadline] = query;
     if (deadline > evidence.end_time) continue;
+    if (has_overload_backlog(evidence, deadline - kLockoutLimit)) {
+      violations.count_exemption("lockout_deadline",
+                                 "late lockout answers while an overloaded pump has a backlog");
+      continue;
+    }
     violations.add_violation("lockout_deadline", deadline, evidence.field.get_id(pump),
                              "has no final answer to the query from {:.3f} s, although every "
                              "device has been connected for {:.0f} s",
