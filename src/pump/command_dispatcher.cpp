@@ -11,8 +11,6 @@ namespace {
 /// Each controller that the pump has heard can queue this many commands of each kind, even if those
 /// for dead controllers have reached kMaxQueuedCommandCount.
 constexpr std::size_t kReservedCommandCount = 8;
-/// A pump that hears no controller for this long may have lost them to its standbys.
-constexpr Duration kMinFailoverSilence = 45s;
 
 bool is_close_command(const Command& command) {
   return command.kind == MessageKind::kValve &&
@@ -244,20 +242,14 @@ bool CommandDispatcher::commit_commands() {
 }
 
 void CommandDispatcher::prepare_contact(NodeId controller) {
-  const Instant now = context_.clock.get_time();
-  if (now - contact_at_ >= kMinFailoverSilence && std::exchange(is_heard_, false)) {
-    for (auto& [id, session] : sessions_) session.get_valve().get_movements().record_absence();
-  }
   if (staged_.has_cancel(controller)) commit_commands();  // Its plan requires an unchanged queue.
 }
 
 void CommandDispatcher::handle_contact(PumpSession& session) {
   const NodeId controller = session.get_controller_id();
   session.get_valve().handle_contact();
-  contact_at_ = context_.clock.get_time();
-  if (!std::exchange(is_heard_, true)) {
-    for (auto& [id, other] : sessions_) other.get_valve().get_movements().end_absence();
-  }
+  if (const auto ids = session.get_valve().get_movements().take_inquiry(); !ids.empty())
+    inquirer_.start_inquiry(controller, ids);
   if (writes_.has_found_loss() && !std::exchange(has_handled_loss_, true)) {
     commit_commands();  // The plan of a staged cancel requires an unchanged queue.
     for (auto& [id, other] : sessions_) {
@@ -276,6 +268,20 @@ void CommandDispatcher::handle_contact(PumpSession& session) {
     std::ignore = stage_valve_command(controller, kCloseCommand, {}, {.is_automatic = true});
   }
   schedule_session(controller);
+}
+
+StandbyInquirer::Callbacks CommandDispatcher::make_inquirer_callbacks() {
+  return {.get_close_time =
+              [this](NodeId controller) {
+                const PumpSession* session = find_session(controller);
+                return session ? session->get_valve().get_sender().get_close_time() : Instant{};
+              },
+          .handle_result =
+              [this](NodeId controller, Instant close_time) {
+                prepare_contact(controller);
+                sessions_.at(controller).get_valve().handle_inquiry_result(close_time);
+                schedule_session(controller);
+              }};
 }
 
 void CommandDispatcher::schedule_session(NodeId controller, Instant earliest) {

@@ -7,6 +7,7 @@
 
 #include "pump/command_batch.h"
 #include "pump/pump_session.h"
+#include "pump/standby_inquirer.h"
 
 namespace fieldmesh {
 
@@ -82,6 +83,8 @@ class CommandDispatcher {
   /// Returns a token without a version.
   ValveToken make_valve_token() const;
   std::size_t get_queued_count() const { return queued_count_; }
+  StandbyInquirer& get_inquirer() { return inquirer_; }
+  const StandbyInquirer& get_inquirer() const { return inquirer_; }
 
   /// Precedes each segment of `controller`.
   void prepare_contact(NodeId controller);
@@ -108,6 +111,7 @@ class CommandDispatcher {
     std::uint64_t valve_command_count = 0;
   };
 
+  StandbyInquirer::Callbacks make_inquirer_callbacks();
   PumpSession& get_or_create_session(NodeId controller);
   PumpSession* find_session(NodeId controller) const;
   [[nodiscard]] tl::expected<void, SendError> check_destination(NodeId destination,
@@ -132,15 +136,12 @@ class CommandDispatcher {
   CommandPolicy policy_;
   CommandBatch staged_{context_.clock, writes_};
   ValveQueryLimiter valve_queries_;
+  StandbyInquirer inquirer_{context_, make_inquirer_callbacks()};
   std::unordered_map<NodeId, Destination> destinations_;
   /// The deadline of each session that has one.
   Schedule schedule_;
   std::size_t queued_count_ = 0;
   std::uint64_t valve_command_count_ = 0;
-  /// When handle_contact() was last called.
-  Instant contact_at_{};
-  /// False once the sessions know of the silence since `contact_at_`.
-  bool is_heard_ = false;
   bool has_handled_loss_ = false;
 };
 

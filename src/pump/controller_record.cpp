@@ -11,7 +11,7 @@ namespace {
 constexpr std::uint8_t kVersion = 9;
 /// It has no movement count. The migration of a database converts the earlier ones.
 constexpr std::uint8_t kUncountedVersion = 8;
-constexpr std::size_t kMaxRecordBytes = 394;
+constexpr std::size_t kMaxRecordBytes = 400;
 
 }  // namespace
 
@@ -37,9 +37,10 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
       .write_u64(record.disk_lost_at.time_since_epoch().count())
       .write_u8(pack_flags({record.has_session, record.is_valve_in_doubt, record.is_doubt_from_boot,
                             record.is_secondary, record.is_standby, record.has_standby_role,
-                            record.has_lost_movements, record.has_unobserved_restart}))
+                            record.has_lost_movements, record.has_unverified_restart}))
       .write_u16(record.valve_movement_count)
       .write_u64(to_underlying(record.verified_boot_stream));
+  for (const NodeId standby_id : record.standby_ids) Writer(bytes).write_node_id(standby_id);
   record.clones.write_state(bytes);
   return {id, {bytes.begin(), bytes.end()}};
 }
@@ -66,10 +67,11 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
   unpack_flags(reader.read_u8(),
                {&record.has_session, &record.is_valve_in_doubt, &record.is_doubt_from_boot,
                 &record.is_secondary, &record.is_standby, &record.has_standby_role,
-                &record.has_lost_movements, &record.has_unobserved_restart});
+                &record.has_lost_movements, &record.has_unverified_restart});
   if (version == kVersion) {
     record.valve_movement_count = reader.read_u16();
     record.verified_boot_stream = StreamId{reader.read_u64()};
+    for (NodeId& id : record.standby_ids) id = reader.read_node_id();
   }
   record.clones.read_state(reader);
   if ((version != kVersion && version != kUncountedVersion) || !reader.is_complete()) {

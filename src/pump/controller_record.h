@@ -6,6 +6,7 @@
 #include "core/epoch/state_floor.h"
 #include "core/transport/device_report.h"
 #include "core/transport/session_handshake.h"
+#include "core/valve/valve_segment.h"
 #include "pump/clone_detector.h"
 #include "pump/pump_limits.h"
 #include "pump/pump_store.h"
@@ -50,11 +51,13 @@ struct ControllerRecord {
   StreamId verified_boot_stream{};
   /// Since that count, the controller's disk has been replaced or rolled back.
   bool has_lost_movements = false;
-  /// Since that count, the controller has restarted while another pump may have served it. A
-  /// rollback of its disk to an image from that time leaves no trace.
-  bool has_unobserved_restart = false;
-  /// When either was last set, at the latest; empty during that segment. It is not stored.
+  /// When that was last set, at the latest; empty during that segment. It is not stored.
   std::optional<Instant> history_gap_at = Instant{};
+  /// The controller has restarted, and its standbys have not answered for the time before. A
+  /// rollback or a failed write may have removed their closes without a trace.
+  bool has_unverified_restart = false;
+  /// Those of the last status that followed no such restart.
+  StandbyIds standby_ids{};
   /// When something other than this disk's commands last moved the valve, at the latest.
   WallTime other_pump_command_at{};
   /// When the controller last started with a disk that may lack movements of its valve.

@@ -4,15 +4,7 @@
 
 namespace fieldmesh {
 
-void MovementTracker::end_absence() {
-  if (absent_until_ == kNever) absent_until_ = context_.clock.get_time() + kMaxStandbySilence;
-}
-
-void MovementTracker::handle_contact(ControllerRecord& record) {
-  // A message that overtakes the first segment of a new session is a contact too, but no proof.
-  const auto previous_counter = std::exchange(contact_counter_, record.highest_counter);
-  if (!is_boot_unknown_ && previous_counter && record.highest_counter > *previous_counter)
-    absent_until_.reset();
+void MovementTracker::handle_contact(ControllerRecord& record) const {
   if (!record.history_gap_at) record.history_gap_at = context_.clock.get_time();
   // A clock that was ahead must not cancel opens until it is reached again.
   const WallTime now = context_.wall_clock.get_wall_time();
@@ -38,17 +30,18 @@ void MovementTracker::handle_page(const InventoryPage& page, ControllerRecord& r
 
 void MovementTracker::handle_version(ValveVersion version, ControllerRecord& record) {
   const ValveVersion known = record.valve.version;
-  // After a move, another pump has served it, even if it has no standby.
-  const bool was_moved = record.is_valve_in_doubt && !record.is_doubt_from_boot;
-  if (known != ValveVersion{} && known.boot != version.boot && (absent_until_ || was_moved)) {
-    const bool has_earlier_gap = record.has_lost_movements || record.has_unobserved_restart;
-    (was_moved ? record.has_lost_movements : record.has_unobserved_restart) = true;
-    record.history_gap_at.reset();
-    if (!was_moved && !has_earlier_gap)
-      record.history_gap_at = std::min(*absent_until_, context_.clock.get_time());
+  if (known.boot == version.boot) return;
+  end_inquiry();
+  if (known == ValveVersion{}) {
+    is_first_boot_unverified_ = true;
+    return;
   }
-  absent_until_.reset();
-  is_boot_unknown_ = false;
+  record.has_unverified_restart = true;
+  // After a move, another pump has served it, even if it has no standby.
+  if (record.is_valve_in_doubt && !record.is_doubt_from_boot) {
+    record.has_lost_movements = true;
+    record.history_gap_at.reset();
+  }
 }
 
 void MovementTracker::handle_closed_version(ValveVersion version, ControllerRecord& record) {
@@ -59,27 +52,65 @@ void MovementTracker::handle_closed_version(ValveVersion version, ControllerReco
     record.verified_boot_stream = context_.boot_stream;
 }
 
-void MovementTracker::handle_status(const ValveStatus& status, ControllerRecord& record) {
+void MovementTracker::handle_status(const ValveStatus& status, Instant asked_at,
+                                    ControllerRecord& record) {
   handle_version(status.version, record);
-  const bool has_lost_movements = std::exchange(record.has_lost_movements, false);
-  const bool has_unobserved_restart = std::exchange(record.has_unobserved_restart, false);
-  // A further restart since the gap was found hides nothing.
-  const Instant now = context_.clock.get_time();
-  const Duration boot_age =
-      std::max(status.time.time_since_epoch(), now - record.history_gap_at.value_or(now));
-  if (has_lost_movements) {
-    record.disk_lost_at = record_foreign_movement(boot_age, ValveOutcome::kPrecedesBoot);
-  } else if (has_unobserved_restart && status.has_standby) {
-    record.other_pump_command_at =
-        record_foreign_movement(boot_age, ValveOutcome::kPrecedesOtherPump);
+  if (std::exchange(record.has_lost_movements, false)) {
+    // A further restart since the gap was found hides nothing.
+    const Instant time = std::min(convert_age(status.time.time_since_epoch()),
+                                  record.history_gap_at.value_or(kNever));
+    record.disk_lost_at = record_foreign_movement(time, ValveOutcome::kPrecedesBoot);
   }
+  verify_restart(status, record);
   has_unlisted_movement_ = !account_movements(status, record);
   sender_.set_movements_undecided(has_unlisted_movement_);
   if (has_unlisted_movement_) return;
+  if (!record.has_unverified_restart) {
+    record.standby_ids = status.standby_ids;
+    if (!is_first_boot_unverified_) accounted_until_ = asked_at;
+    table_change_count_ = 0;
+  }
   // The request follows the inventory, which shows the acknowledgements of earlier sessions.
   const RangeRequest& request = record.readings.request;
   if (request.expects_message() && request.position.sequence >= status.pump_position)
     record.verified_boot_stream = context_.boot_stream;
+}
+
+void MovementTracker::verify_restart(const ValveStatus& status, ControllerRecord& record) {
+  if (inquiry_) return;
+  const Instant booted_at = convert_age(status.time.time_since_epoch());
+  record.has_unverified_restart |=
+      is_first_boot_unverified_ && sender_.has_open_of_run_before(booted_at);
+  if (!record.has_unverified_restart) return;
+  std::set<NodeId> ids(status.standby_ids.begin(), status.standby_ids.end());
+  ids.insert(record.standby_ids.begin(), record.standby_ids.end());
+  ids.erase(kNoNode);
+  ids.erase(context_.identity.get_id());
+  inquiry_ = {booted_at, status.standby_ids, ids};
+  if (ids.empty()) return handle_inquiry_result(Instant::min(), record);
+  // Neither status names a standby that only a table between them has listed.
+  if (table_change_count_ > 1) return handle_inquiry_result(kNever, record);
+  sender_.hold_runs_before(booted_at);
+}
+
+void MovementTracker::handle_inquiry_result(Instant close_time, ControllerRecord& record) {
+  if (!inquiry_) return;
+  // The count has each close of the running boot.
+  const Instant time = std::min(close_time, inquiry_->booted_at);
+  if (time > accounted_until_) {
+    record.other_pump_command_at =
+        std::max(record.other_pump_command_at,
+                 record_foreign_movement(time, ValveOutcome::kPrecedesOtherPump));
+  }
+  record.standby_ids = inquiry_->standby_ids;
+  record.has_unverified_restart = is_first_boot_unverified_ = false;
+  table_change_count_ = 0;
+  end_inquiry();
+}
+
+void MovementTracker::end_inquiry() {
+  inquiry_.reset();
+  sender_.hold_runs_before(Instant::min());
 }
 
 bool MovementTracker::account_movements(const ValveStatus& status, ControllerRecord& record) {
@@ -96,15 +127,18 @@ bool MovementTracker::account_movements(const ValveStatus& status, ControllerRec
   }
   record.valve_movement_count = status.movement_count;
   if (!has_stored_movements(status, count)) {
-    record.other_pump_command_at =
-        record_foreign_movement(status.time - status.moved_at, ValveOutcome::kPrecedesOtherPump);
+    record.other_pump_command_at = record_foreign_movement(
+        convert_age(status.time - status.moved_at), ValveOutcome::kPrecedesOtherPump);
   }
   return true;
 }
 
 bool MovementTracker::needs_status(const ControllerRecord& record) const {
-  return !record.has_standby_role &&
-         (has_unlisted_movement_ || record.verified_boot_stream != context_.boot_stream);
+  // An inquiry is best made at once, because a standby may restart or fail before the next open.
+  const bool needs_inquiry =
+      record.has_unverified_restart && !inquiry_ && record.standby_ids != StandbyIds{};
+  return !record.has_standby_role && (has_unlisted_movement_ || needs_inquiry ||
+                                      record.verified_boot_stream != context_.boot_stream);
 }
 
 bool MovementTracker::has_stored_movements(const ValveStatus& status, std::uint16_t count) const {
@@ -120,12 +154,15 @@ bool MovementTracker::has_stored_movements(const ValveStatus& status, std::uint1
   return count == 0;
 }
 
-WallTime MovementTracker::record_foreign_movement(Duration age, ValveOutcome outcome) {
-  const Duration min_age = std::max(age - age / 1'000'000 * kMaxClockDriftPpm, Duration{});
-  const Instant time = context_.clock.get_time() - min_age;
+Instant MovementTracker::convert_age(Duration age) const {
+  return context_.clock.get_time() - std::max(age - compute_max_drift(age), Duration{});
+}
+
+WallTime MovementTracker::record_foreign_movement(Instant time, ValveOutcome outcome) {
   sender_.record_foreign_movement(time, outcome);
   writes_.stage_foreign_movement(controller_, time);
-  return context_.wall_clock.get_wall_time() - std::chrono::floor<WallTime::duration>(min_age);
+  return context_.wall_clock.get_wall_time() -
+         std::chrono::floor<WallTime::duration>(context_.clock.get_time() - time);
 }
 
 }  // namespace fieldmesh

@@ -2,54 +2,75 @@
 // pump's commands, a fail-safe, and commands that a rollback or a failed write has lost.
 #pragma once
 
+#include <set>
+
 #include "core/transport/inventory.h"
 #include "pump/valve_sender.h"
 
 namespace fieldmesh {
 
 /// It passes each to the ValveSender and to the store, dated by the controller's clock. If the
-/// controller's count cannot be trusted, its boot counts as such a movement.
+/// controller's count cannot be trusted, its boot counts as such a movement. After any boot, the
+/// count may lack a standby's close, so the standbys are asked.
 class MovementTracker {
  public:
   MovementTracker(const PumpContext& context, GroupCommit& writes, NodeId controller,
                   ValveSender& sender)
       : context_(context), writes_(writes), controller_(controller), sender_(sender) {}
 
-  /// Another pump may have served the controller since its last segment.
-  void record_absence() { absent_until_ = kNever; }
-  /// The pump hears controllers again, so each failover that its outage has caused ends.
-  void end_absence();
-  void start_session() { is_boot_unknown_ = true; }
+  /// A new table of assignments may have changed the standbys.
+  void record_table_change() { ++table_change_count_; }
   /// Follows each authenticated segment.
-  void handle_contact(ControllerRecord& record);
+  void handle_contact(ControllerRecord& record) const;
   /// Takes each new page, before it changes `record`.
   static void handle_page(const InventoryPage& page, ControllerRecord& record);
   /// These two precede the update of ControllerRecord::valve.
-  void handle_status(const ValveStatus& status, ControllerRecord& record);
+  void handle_status(const ValveStatus& status, Instant asked_at, ControllerRecord& record);
   void handle_closed_version(ValveVersion version, ControllerRecord& record);
   /// True if only a status can show whether the valve has moved.
   bool needs_status(const ControllerRecord& record) const;
+  /// Returns the standbys that are to be asked, once.
+  std::set<NodeId> take_inquiry() {
+    return inquiry_ ? std::exchange(inquiry_->due_ids, {}) : std::set<NodeId>{};
+  }
+  /// Takes the result of StandbyInquirer.
+  void handle_inquiry_result(Instant close_time, ControllerRecord& record);
 
  private:
+  /// Concerns the time before the controller's running boot.
+  struct Inquiry {
+    /// At the latest.
+    Instant booted_at{};
+    /// Those of that boot.
+    StandbyIds standby_ids{};
+    std::set<NodeId> due_ids;
+  };
+
+  /// Starts an Inquiry if the boot of `status` needs one.
+  void verify_restart(const ValveStatus& status, ControllerRecord& record);
+  void end_inquiry();
+  /// Returns the latest time of an event that is `age` old on the controller's clock.
+  Instant convert_age(Duration age) const;
   void handle_version(ValveVersion version, ControllerRecord& record);
   /// Accounts for the change of the count. Returns false if that must wait for a report.
   bool account_movements(const ValveStatus& status, ControllerRecord& record);
   /// True if the last `count` movements in `status` are commands in the store.
   bool has_stored_movements(const ValveStatus& status, std::uint16_t count) const;
-  /// `age` is on the controller's clock. Returns the wall time of the movement.
-  WallTime record_foreign_movement(Duration age, ValveOutcome outcome);
+  /// Returns the wall time of the movement.
+  WallTime record_foreign_movement(Instant time, ValveOutcome outcome);
 
   const PumpContext& context_;
   GroupCommit& writes_;
   NodeId controller_;
   ValveSender& sender_;
-  /// Until when another pump may have closed the valve. Empty once the pump hears a boot of the
-  /// controller that it has known before.
-  std::optional<Instant> absent_until_ = kNever;
-  /// ControllerRecord::highest_counter at the last handle_contact().
-  std::optional<std::uint16_t> contact_counter_;
-  /// This session has not shown a version yet.
-  bool is_boot_unknown_ = false;
+  std::optional<Inquiry> inquiry_;
+  /// Each movement before this time is accounted for.
+  Instant accounted_until_ = Instant::min();
+  /// The calls of record_table_change() since then.
+  unsigned table_change_count_ = 0;
+  /// As ControllerRecord::has_unverified_restart, for the first boot that this disk has heard. Only
+  /// a run that began before that boot causes an inquiry, so the start of a farm costs none.
+  bool is_first_boot_unverified_ = false;
   bool has_unlisted_movement_ = false;
 };
 

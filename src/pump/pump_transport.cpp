@@ -49,6 +49,9 @@ void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
     demand_.record_pacing_request();
   } else if (get_segment_type(segment) == SegmentType::kStateConfirmations) {
     handle_confirmation_batch(context_, sessions_, segment);
+  } else if (get_segment_type(segment) == SegmentType::kCloseQuery ||
+             get_segment_type(segment) == SegmentType::kCloseAnswer) {
+    commands_.get_inquirer().handle_segment(segment);
   } else if (is_summary_segment(segment)) {
     summaries_.handle_segment(origin, segment);
   }
@@ -74,6 +77,7 @@ void PumpTransport::handle_state_change() {
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
     session.get_valve().handle_state_change();
+    if (table != previous_table) session.get_valve().get_movements().record_table_change();
     const bool is_moved = is_moved_away(controller);
     session.update_ranges(/*is_owner=*/!is_moved);
     const bool has_missed_table = context_.revocations.may_have_missed_move(
@@ -138,6 +142,7 @@ void PumpTransport::run_timers() {
   release_held_segments();
   summaries_.run_timers();
   inventories_.run_timers();
+  commands_.get_inquirer().run_timers();
   commands_.send_due_commands();
   replies_.send_replies();
   settings_.run_timers();
@@ -172,7 +177,7 @@ Instant PumpTransport::get_deadline() const {
   Instant deadline =
       std::min({writes_.get_deadline(), commands_.get_commit_deadline(), quarantine_.get_deadline(),
                 summaries_.get_deadline(), inventories_.get_deadline(), settings_.get_deadline(),
-                valve_doubt_check_at_});
+                commands_.get_inquirer().get_deadline(), valve_doubt_check_at_});
   if (replies_.has_receipts()) {
     deadline = std::min(deadline, context_.clock.get_time() + kGroupCommitDelay);
   }

@@ -206,16 +206,24 @@ std::optional<SummaryCodec> SummaryCodec::create_codec(Crypto& crypto, const Ide
 
 Segment SummaryCodec::seal_message(const LinkMessage& message) const {
   Segment segment = encode_link_message(message);
-  Writer(segment).write_bytes(compute_tag(send_key_, segment));
+  append_tag(segment);
   return segment;
 }
 
 std::optional<LinkMessage> SummaryCodec::open_message(ByteView segment) const {
-  if (segment.size() <= kTagBytes) return std::nullopt;
-  const ByteView content = segment.first(segment.size() - kTagBytes);
-  if (!is_equal_constant_time(compute_tag(receive_key_, content), segment.last(kTagBytes)))
-    return std::nullopt;
-  return parse_link_message(content);
+  if (!has_valid_tag(segment)) return std::nullopt;
+  return parse_link_message(segment.first(segment.size() - kTagBytes));
+}
+
+void SummaryCodec::append_tag(Segment& segment) const {
+  Writer(segment).write_bytes(compute_tag(send_key_, segment));
+}
+
+bool SummaryCodec::has_valid_tag(ByteView segment) const {
+  return segment.size() > kTagBytes &&
+         is_equal_constant_time(
+             compute_tag(receive_key_, segment.first(segment.size() - kTagBytes)),
+             segment.last(kTagBytes));
 }
 
 Bytes<kTagBytes> SummaryCodec::compute_tag(const Secret<32>& key, ByteView content) const {

@@ -133,6 +133,9 @@ class SummaryCodec {
 
   Segment seal_message(const LinkMessage& message) const;
   [[nodiscard]] std::optional<LinkMessage> open_message(ByteView segment) const;
+  void append_tag(Segment& segment) const;
+  /// True if `segment` ends with the peer's tag of its other bytes.
+  [[nodiscard]] bool has_valid_tag(ByteView segment) const;
 
  private:
   explicit SummaryCodec(Crypto& crypto) : crypto_(&crypto) {}

@@ -83,9 +83,18 @@ void ValveSender::record_foreign_movement(Instant time, ValveOutcome outcome) {
   if (time < foreign_movement_at_) return;
   foreign_movement_at_ = time;
   foreign_movement_outcome_ = outcome;
-  withdraw_opens_if(outcome, [time](const QueuedCommand& command) {
-    return command.run_start && *command.run_start <= time;
-  });
+  withdraw_opens_if(
+      outcome, [time](const QueuedCommand& command) { return command.is_of_run_before(time); });
+}
+
+bool ValveSender::has_open_of_run_before(Instant time) const {
+  return std::ranges::any_of(
+      queue_, [time](const QueuedCommand& command) { return command.is_of_run_before(time); });
+}
+
+Instant ValveSender::get_close_time() const {
+  return std::ranges::all_of(queue_, &QueuedCommand::is_open) ? close_ended_at_
+                                                              : context_.clock.get_time();
 }
 
 void ValveSender::withdraw_expired_opens() {
@@ -203,7 +212,7 @@ ValveOutcome ValveSender::bind_command(QueuedCommand& command, const ValveStatus
   }
   if (const auto start = command.run_start) {
     if (*start <= foreign_movement_at_) return foreign_movement_outcome_;
-    if (has_undecided_movements_) return ValveOutcome::kNone;
+    if (has_undecided_movements_ || *start <= held_run_start_) return ValveOutcome::kNone;
     // A rollback at this pump's start may have removed a close that it never delivered.
     if (*start <= Instant{} && writes_.has_found_loss()) return ValveOutcome::kPrecedesOtherPump;
     if (*start <= Instant{} && record.verified_boot_stream != context_.boot_stream)
@@ -243,6 +252,7 @@ void ValveSender::handle_report(const ValveReport& report) {
 std::optional<ValveRequest> ValveSender::plan_request(ValveVersion version) const {
   const auto command = find_next_command();
   if (command == queue_.end()) return std::nullopt;
+  if (!command->expected_version && command->is_of_run_before(held_run_start_)) return std::nullopt;
   ValveRequest request{.type = ValveRequest::Type::kClose,
                        .command_id = command->id,
                        .expected_version = command->expected_version.value_or(version),
@@ -312,6 +322,7 @@ bool ValveSender::has_transmitted_open() const {
 }
 
 void ValveSender::stage_outcome(const QueuedCommand& command, ValveOutcome outcome) {
+  if (!command.is_open() && command.may_have_arrived) close_ended_at_ = context_.clock.get_time();
   if (command.reported_outcome != ValveOutcome::kNone) outcome = command.reported_outcome;
   if (command.state == MessageState::kQueued) {
     const bool has_run = outcome == ValveOutcome::kApplied || is_end_of_opening(outcome);

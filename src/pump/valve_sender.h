@@ -44,6 +44,13 @@ class ValveSender {
   void record_foreign_movement(Instant time, ValveOutcome outcome);
   /// While set, no open with a Command::run_start is bound.
   void set_movements_undecided(bool is_undecided) { has_undecided_movements_ = is_undecided; }
+  /// No open whose Command::run_start is at most `time` is bound, until the next call.
+  void hold_runs_before(Instant time) { held_run_start_ = time; }
+  /// True if such an open is queued.
+  bool has_open_of_run_before(Instant time) const;
+  /// Returns the latest time at which a close may have run. The pump's start stands for those of
+  /// its earlier boots, which its disk may lack.
+  Instant get_close_time() const;
   /// The last transmitted open, until MovementTracker has accounted for it.
   struct TransmittedOpen {
     MessageId id;
@@ -77,7 +84,8 @@ class ValveSender {
   Duration get_newest_command_age() const {
     return context_.wall_clock.get_wall_time() - queue_.back().created_at;
   }
-  /// True if plan_request() has a request. Any other queued command only waits for a report.
+  /// True if a command needs a request, now or after hold_runs_before(). Any other queued command
+  /// only waits for a report.
   bool has_request() const { return find_next_command() != queue_.end(); }
   /// True if plan_request() is for an open that may yet run.
   bool is_open_next() const;
@@ -104,6 +112,9 @@ class ValveSender {
     bool has_overtaken_closes = false;
 
     bool is_open() const { return valve.action == ValveAction::kOpen; }
+    bool is_of_run_before(Instant time) const {
+      return is_open() && run_start && *run_start <= time;
+    }
     bool is_unconditional_close() const { return !is_open() && !valve.if_version; }
     bool is_certain_close() const {
       return is_unconditional_close() && valve.request_tag == RequestTag{};
@@ -141,6 +152,9 @@ class ValveSender {
   Instant foreign_movement_at_ = Instant::min();
   ValveOutcome foreign_movement_outcome_ = ValveOutcome::kNone;
   bool has_undecided_movements_ = false;
+  Instant held_run_start_ = Instant::min();
+  /// When a transmitted close last left the queue.
+  Instant close_ended_at_{};
   std::optional<TransmittedOpen> transmitted_open_;
   unsigned barrier_sample_count_ = 0;
 };

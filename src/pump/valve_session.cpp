@@ -47,14 +47,12 @@ void ValveSession::clear_boot_doubt() {
 void ValveSession::handle_departure() {
   if (sender_.fail_queued_commands()) record_doubt();
   contact_at_.reset();
-  movements_.record_absence();
 }
 
 void ValveSession::start_session(Duration handshake_round_trip) {
   has_live_session_ = true;
   status_counter_ = 0;
   sent_plan_.reset();
-  movements_.start_session();
   // An idle controller may have confirmed the session only with its next keepalive.
   window_.record_round_trip(std::min(handshake_round_trip, kMinHelloTimeout));
   schedule_query();
@@ -119,7 +117,7 @@ void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counte
     if (sender_.has_queued_close()) handle_departure();
     return;
   }
-  movements_.handle_status(status, *record_);
+  movements_.handle_status(status, *asked_at, *record_);
   // The reports of commands that a move has ended may have gone to the other pump.
   for (const ValveResult& result : status.results) {
     if (record_->is_valve_in_doubt && result.outcome == ValveOutcome::kApplied)
@@ -136,6 +134,13 @@ void ValveSession::handle_closed_version(ValveVersion version, std::uint16_t cou
   status_counter_ = counter;
   movements_.handle_closed_version(version, *record_);
   observe_valve({.version = version}, state);
+}
+
+void ValveSession::handle_inquiry_result(Instant close_time) {
+  movements_.handle_inquiry_result(close_time, *record_);
+  writes_.stage_controller(controller_, *record_);
+  // The next request of a held open is no retransmission.
+  if (sender_.is_open_next()) sent_plan_.reset();
 }
 
 void ValveSession::observe_valve(const ValveStatus& status, const StateDigest& state) {

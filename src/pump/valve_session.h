@@ -44,6 +44,8 @@ class ValveSession {
   void handle_status(const ValveStatus& status, std::uint16_t counter, const StateDigest& state);
   /// As handle_status(), for UpControl::closed_valve_version.
   void handle_closed_version(ValveVersion version, std::uint16_t counter, const StateDigest& state);
+  /// Takes the result of StandbyInquirer. Requires a record.
+  void handle_inquiry_result(Instant close_time);
   /// True, once, if the valve is open by a command that this pump does not hold in force.
   [[nodiscard]] bool take_owed_close() { return std::exchange(is_close_owed_, false); }
 

@@ -1,6 +1,4 @@
 // What the pump requires before an open of a program's run, and what a standby must not undo.
-#include <gtest/gtest-spi.h>
-
 #include "support/transport/holder_testbed.h"
 
 namespace fieldmesh::test {
@@ -37,6 +35,19 @@ struct ProgramProofTest : testing::Test, HolderTestbed {
     const auto id = standby.transport->send_valve_command(kControllerId, kCloseCommand);
     run_for(5s);
     ASSERT_EQ(get_outcome(standby, id.value()), ValveOutcome::kApplied);
+  }
+  /// Leaves the controller restarted from an image that lacks a standby's close, and still cut off.
+  void hide_standby_close() {
+    path.settings.drop_filter = drop_downward;
+    controller.send_messages(1);
+    run_for(50s);
+    const Disk image = controller.disk;
+    close_at_standby();
+    replace_disk(controller, image);
+  }
+  void reconnect_controller() {
+    path.settings.drop_filter = {};
+    deliver_readings(1);
   }
   static ValveOutcome get_outcome(const Pump& node, MessageId id) {
     return node.disk.pump_store.find_command(kControllerId, id).value().valve_outcome;
@@ -136,22 +147,103 @@ TEST_F(ProgramProofTest, MessageBeforeTheFirstPageDoesNotHideARollbackWithinAFai
   EXPECT_FALSE(try_run_open());
 }
 
-// Known issue: a pump that keeps hearing controllers cannot tell that one of them has failed over.
-TEST_F(ProgramProofTest, RollbackWithinAnUnnoticedFailoverHidesAStandbysClose) {
-  path.settings.drop_filter = drop_downward;
-  controller.send_messages(1);
-  run_for(50s);
-  const Disk image = controller.disk;
-  close_at_standby();
-  replace_disk(controller, image);
-  path.settings.drop_filter = {};
-  deliver_readings(1);
-  const bool is_opened = try_run_open();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_opened), "is_opened");
+// A pump that keeps hearing controllers cannot tell that one of them has failed over.
+TEST_F(ProgramProofTest, RollbackWithinAnUnnoticedFailoverDoesNotHideAStandbysClose) {
+  hide_standby_close();
+  reconnect_controller();
+  EXPECT_FALSE(try_run_open());
+  start = environment.now;
+  EXPECT_TRUE(try_run_open());
 }
 
-// The same known issue: a flash that refuses every write is an image from before the close.
-TEST_F(ProgramProofTest, FailedWritesWithinAnUnnoticedFailoverHideAStandbysClose) {
+TEST_F(ProgramProofTest, StandbyThatHasLostItsDiskProvesNothing) {
+  hide_standby_close();
+  replace_disk(standby);
+  reconnect_controller();
+  EXPECT_FALSE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, FormerStandbyIsAskedToo) {
+  ASSERT_TRUE(try_run_open());
+  hide_standby_close();
+  enable_failover({});
+  reconnect_controller();
+  EXPECT_FALSE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, RestartOfThePumpDoesNotEndAnInquiry) {
+  ASSERT_TRUE(try_run_open());
+  hide_standby_close();
+  path.silent_ids = {standby.identity.get_id()};
+  path.settings.drop_filter = {};
+  controller.send_messages(1);
+  run_for(30s);
+  ASSERT_GT(path.count_segments(SegmentType::kCloseQuery), 0U);
+  pump.restart_node();
+  path.silent_ids = {};
+  EXPECT_FALSE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, ReplayedOrChangedAnswerProvesNothing) {
+  controller.restart_node();
+  run_for(10s);
+  ASSERT_TRUE(try_run_open());
+  const auto is_answer = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kCloseAnswer);
+  };
+  const auto recorded = std::ranges::find_if(path.history, is_answer);
+  ASSERT_NE(recorded, path.history.end());
+  const Datagram earlier_answer = *recorded;
+  hide_standby_close();
+  path.settings.drop_filter = [&](Datagram datagram) {
+    if (!is_answer(datagram)) return false;
+    datagram.bytes[datagram.bytes.size() - kTagBytes - 4] ^= 1;  // The top of the age.
+    path.in_flight.emplace(environment.now, earlier_answer);
+    path.in_flight.emplace(environment.now, datagram);
+    return true;
+  };
+  EXPECT_FALSE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, DeadStandbyStopsOnlyARunThatBeganBeforeTheRestart) {
+  path.silent_ids = {standby.identity.get_id()};
+  controller.restart_node();
+  run_for(10s);
+  const MessageId id = send_run_open();
+  run_for(70s);
+  EXPECT_EQ(get_outcome(pump, id), ValveOutcome::kPrecedesOtherPump);
+  EXPECT_LE(path.count_segments(SegmentType::kCloseQuery), 12U);
+  controller.restart_node();
+  run_for(10s);
+  start = environment.now;
+  send_run_open();
+  run_for(1s);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(ProgramProofTest, CloseOfAStandbyBeforeTheRunKeepsTheProofOfARestart) {
+  hide_standby_close();
+  run_for(10s);
+  start = environment.now;
+  run_for(10s);
+  controller.restart_node();
+  reconnect_controller();
+  EXPECT_TRUE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, ControllerThatWasOffAtThePumpsRestartIsWatered) {
+  controller.is_paused = true;
+  pump.restart_node();
+  run_for(1min);
+  start = environment.now;
+  run_for(1min);
+  controller.restart_node();
+  run_for(10s);
+  EXPECT_TRUE(try_run_open());
+}
+
+// A flash that refuses every write is an image from before the close.
+TEST_F(ProgramProofTest, FailedWritesWithinAnUnnoticedFailoverDoNotHideAStandbysClose) {
   path.settings.drop_filter = drop_downward;
   controller.send_messages(1);
   run_for(50s);
@@ -161,8 +253,7 @@ TEST_F(ProgramProofTest, FailedWritesWithinAnUnnoticedFailoverHideAStandbysClose
   controller.restart_node();
   path.settings.drop_filter = {};
   deliver_readings(1);
-  const bool is_opened = try_run_open();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_opened), "is_opened");
+  EXPECT_FALSE(try_run_open());
 }
 
 TEST_F(ProgramProofTest, RollbackOfThePumpOverAnUndeliveredCloseWithdrawsTheOpen) {

@@ -254,7 +254,7 @@ void ControllerTransport::send_next_segment() {
     session_.send_hello();
   } else if (is_valve_status_due()) {
     ValveStatus status = valve_.take_status();
-    status.has_standby = !standbys_.empty();
+    std::ranges::copy(standbys_, status.standby_ids.begin());
     session_.send_segment(SegmentType::kValveStatus, {}, encode_status_payload(status),
                           SegmentPriority::kExpedited);
   } else if (receiver_.is_status_due() && !is_page_next()) {

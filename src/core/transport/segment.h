@@ -39,6 +39,8 @@ enum class SegmentType : std::uint8_t {
   kSummaryVersions = 0x1F,
   kAttachmentRequest = 0x30,
   kAttachmentChunk = 0x31,
+  kCloseQuery = 0x3A,  // See StandbyInquirer.
+  kCloseAnswer = 0x3B,
   kPacingRequest = 0x20,  // Only this byte; see DemandMeter.
   // From a pump to a controller that has left it.
   kInventoryRequest = 0x21,  // Only this byte; see InventoryRequester.

@@ -8,7 +8,6 @@ namespace {
 constexpr std::uint8_t kHasDeliveredReports = 0x01;
 constexpr std::uint8_t kHasOpening = 0x02;
 constexpr std::uint8_t kIsSecondary = 0x04;
-constexpr std::uint8_t kHasStandby = 0x08;
 
 std::chrono::milliseconds round_up(Duration duration) {
   return std::chrono::ceil<std::chrono::milliseconds>(duration);
@@ -58,9 +57,9 @@ Payload encode_status_payload(const ValveStatus& status) {
       .write_bytes(encode_instant(Instant{round_up(status.moved_at.time_since_epoch())}))
       .write_u32(to_underlying(status.pump_position))
       .write_u8(static_cast<std::uint8_t>(
-          (status.has_standby ? kHasStandby : 0) |
           (status.has_delivered_reports ? kHasDeliveredReports : 0) |
           (status.opening ? kHasOpening : 0) | (status.is_secondary ? kIsSecondary : 0)));
+  for (const NodeId id : status.standby_ids) writer.write_node_id(id);
   if (const auto& opening = status.opening) {
     writer.write_bytes(encode_message_id(opening->command_id))
         .write_u32(static_cast<std::uint32_t>(round_up(opening->remaining).count()))
@@ -84,9 +83,8 @@ std::optional<ValveStatus> parse_status_payload(ByteView bytes) {
                      read_instant(reader),
                      SequenceNumber{reader.read_u32()}};
   const std::uint8_t flags = reader.read_u8();
-  if (flags > (kHasDeliveredReports | kHasOpening | kIsSecondary | kHasStandby))
-    return std::nullopt;
-  status.has_standby = (flags & kHasStandby) != 0;
+  if (flags > (kHasDeliveredReports | kHasOpening | kIsSecondary)) return std::nullopt;
+  for (NodeId& id : status.standby_ids) id = reader.read_node_id();
   status.has_delivered_reports = (flags & kHasDeliveredReports) != 0;
   status.is_secondary = (flags & kIsSecondary) != 0;
   if (flags & kHasOpening) {

@@ -2,6 +2,7 @@
 // docs/valves.md has the rules and the bytes.
 #pragma once
 
+#include "core/identity/identity.h"
 #include "core/valve/valve_message.h"
 
 namespace fieldmesh {
@@ -67,6 +68,9 @@ struct ValveOpening {
   ValveOutcome end = ValveOutcome::kNone;
 };
 
+/// An unused element is kNoNode.
+using StandbyIds = std::array<NodeId, kMaxStandbyCount>;
+
 /// The payload of SegmentType::kValveStatus.
 struct ValveStatus {
   /// ValveRequest::serial of the last request.
@@ -84,8 +88,8 @@ struct ValveStatus {
   Instant moved_at{};
   /// Outbox::get_pump_position().
   SequenceNumber pump_position{};
-  /// Another pump than the owner can close the valve.
-  bool has_standby = false;
+  /// The other pumps that can close the valve. Only the owner gets them.
+  StandbyIds standby_ids{};
   /// A pump has acknowledged each ValveReport that the controller's disk holds.
   bool has_delivered_reports = false;
   /// The receiver is not the controller's owner.
