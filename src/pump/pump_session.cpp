@@ -93,18 +93,18 @@ void PumpSession::handle_hello(const SessionHello& hello, SessionResponder& resp
 
 bool PumpSession::handle_segment(const UpHeader& header, ByteView segment,
                                  const RevocationState& state) {
-  const bool is_opened = process_segment(header, segment, state);
-  if (is_opened && header.type == SegmentType::kUpControl) {
+  const SegmentResult result = process_segment(header, segment, state);
+  if (result == SegmentResult::kHandled && header.type == SegmentType::kUpControl) {
     std::erase_if(early_messages_, [this](const EarlyMessage& early) {
-      return process_segment(early.header, early.segment, early.state);
+      return process_segment(early.header, early.segment, early.state) != SegmentResult::kUnopened;
     });
-  } else if (!is_opened && header.is_message()) {
+  } else if (result == SegmentResult::kUnopened && header.is_message()) {
     if (early_messages_.size() == kMaxEarlyMessageCount)
       early_messages_.erase(early_messages_.begin());
     early_messages_.push_back({header, Segment(segment), state});
     return handshake_ != nullptr;  // Its page is probably on the way.
   }
-  return is_opened;
+  return result == SegmentResult::kHandled;
 }
 
 std::optional<Payload> PumpSession::open_handshake_answer(ByteView segment,
@@ -112,16 +112,16 @@ std::optional<Payload> PumpSession::open_handshake_answer(ByteView segment,
   return open_up_segment(context_.crypto, handshake_->response.keys, {state.digest}, segment);
 }
 
-bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
-                                  const RevocationState& state) {
+PumpSession::SegmentResult PumpSession::process_segment(const UpHeader& header, ByteView segment,
+                                                        const RevocationState& state) {
   const MessageId id = get_expected_id(header);
   const auto payload = open_segment({state.digest, id}, segment);
-  if (!payload) return false;
-  // The reject starts a handshake, unless the segment is a replay.
-  if (header.is_message() && id >= record_->readings.request.position &&
-      receiver_->needs_handshake(header)) {
-    return false;
-  }
+  if (!payload) return SegmentResult::kUnopened;
+  if (header.is_message() && id >= record_->readings.request.position)
+    receiver_->check_message(header);
+  // The reject of a segment that is no replay starts a handshake. A close must not wait for it.
+  if (receiver_->needs_handshake() && header.type != SegmentType::kValveStatus)
+    return SegmentResult::kRejected;
   const bool is_newest = header.counter > record_->highest_counter;
   if (is_newest) record_contact(header, state);
 
@@ -141,12 +141,12 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   } else {
     handle_control(header, *payload, state);
   }
-  if (!header.has_message_id()) return true;
+  if (!header.has_message_id()) return SegmentResult::kHandled;
   const RangeRequest& request = record_->readings.request;
   // A receipt says that the pump expects the message at the position.
   is_request_due_ |= !request.expects_message() || request.needs_rescan();
   is_receipt_due_ |= header.type != SegmentType::kKeepalive || id != request.position;
-  return true;
+  return SegmentResult::kHandled;
 }
 
 void PumpSession::queue_hello_reply(ReplyQueue& replies) {

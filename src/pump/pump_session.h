@@ -86,7 +86,7 @@ class PumpSession {
   }
 
   void handle_hello(const SessionHello& hello, SessionResponder& responder);
-  /// Returns false if `segment` cannot be opened under `state` and should be rejected.
+  /// Returns false if `segment` should be rejected, as it is if it cannot be opened under `state`.
   [[nodiscard]] bool handle_segment(const UpHeader& header, ByteView segment,
                                     const RevocationState& state);
   /// Returns the controller's tag for the pump's present state, or nullopt without keys.
@@ -117,9 +117,12 @@ class PumpSession {
     RevocationState state;
   };
 
+  enum class SegmentResult : std::uint8_t { kHandled, kUnopened, kRejected };
+
   bool has_keys() const { return record_ && record_->has_session; }
   /// As handle_segment(), but without holding or retrying early messages.
-  bool process_segment(const UpHeader& header, ByteView segment, const RevocationState& state);
+  SegmentResult process_segment(const UpHeader& header, ByteView segment,
+                                const RevocationState& state);
   /// Returns the id that the sender of a segment with `header` must have bound it to.
   MessageId get_expected_id(const UpHeader& header) const;
   std::optional<Payload> open_segment(const UpBinding& binding, ByteView segment);

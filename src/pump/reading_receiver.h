@@ -27,8 +27,9 @@ class ReadingReceiver {
   void handle_page(const InventoryPage& page, const ClockSample& clock);
   /// Takes an authenticated message in the stream of the request.
   void handle_message(const UpHeader& header, SequenceNumber sequence, const Payload& payload);
-  /// See SendTimeTracker::needs_handshake().
-  bool needs_handshake(const UpHeader& header) const { return times_.needs_handshake(header); }
+  // As in SendTimeTracker.
+  void check_message(const UpHeader& header) { times_.check_message(header); }
+  bool needs_handshake() const { return times_.needs_handshake(); }
   /// See SendTimeTracker::handle_report_clock().
   bool handle_report_clock(const ClockSample& clock) { return times_.handle_report_clock(clock); }
   /// `ids` were staged, and will not be committed because the controller is revoked.

@@ -25,6 +25,7 @@ SendTimeTracker::SendTimeTracker(const PumpContext& context, ReadingState& state
 void SendTimeTracker::start_session() {
   session_start_.emplace(context_.clock.get_time(), context_.read_wall_offset());
   earliest_origin_.reset();
+  needs_handshake_ = false;
   if (state_.position_time.origin != PumpTime{}) return;
   origin_ = {};
   state_.sent_error = {};
@@ -61,19 +62,27 @@ bool SendTimeTracker::handle_report_clock(const ClockSample& clock) {
          kMaxOriginError;
 }
 
-bool SendTimeTracker::needs_handshake(const UpHeader& header) const {
+void SendTimeTracker::check_message(const UpHeader& header) {
+  if (header.is_fresh)
+    check_sample(expand_send_time(header.send_time_bits, state_.position_time.uptime));
+}
+
+bool SendTimeTracker::check_sample(Duration uptime) {
+  follow_wall_clock();
   const PumpTime origin = state_.position_time.origin;
-  if (!header.is_fresh || session_start_ || origin_.get_origin() || origin == PumpTime{})
-    return false;
-  const Duration uptime = expand_send_time(header.send_time_bits, state_.position_time.uptime);
+  if (session_start_ || origin_.get_origin() || origin == PumpTime{}) return true;
   const Duration now = context_.wall_clock.get_wall_time().time_since_epoch();
-  return now - uptime - to_unix_time(origin) >= kMaxTransitTime;
+  const bool is_late = now - uptime - to_unix_time(origin) >= kMaxTransitTime;
+  needs_handshake_ |= is_late;
+  return !is_late;
 }
 
 SendTimeTracker::Estimate SendTimeTracker::take_send_time(const UpHeader& header) {
   TimeAnchor& time = state_.position_time;
   time.uptime = expand_send_time(header.send_time_bits, time.uptime);
-  if (header.is_fresh) origin_.add_sample(Instant{time.uptime}, context_.clock.get_time());
+  // It may have waited for an earlier message since check_message().
+  if (header.is_fresh && check_sample(time.uptime))
+    origin_.add_sample(Instant{time.uptime}, context_.clock.get_time());
   follow_wall_clock();
   update_origin();
   const PumpTime sent_at = convert_send_time(time);
@@ -94,7 +103,7 @@ PumpTime SendTimeTracker::convert_send_time(TimeAnchor time) const {
 }
 
 void SendTimeTracker::add_sample(const ClockSample& clock) {
-  follow_wall_clock();
+  if (!check_sample(clock.now.time_since_epoch())) return;
   origin_.add_sample(clock.now, context_.clock.get_time());
   const Duration handshake_offset = session_start_ ? session_start_->second : wall_offset_;
   earliest_origin_ = Instant{to_unix_time(clock.earliest_origin) - handshake_offset};
@@ -125,8 +134,10 @@ void SendTimeTracker::update_origin() {
       has_handshake &&
       earliest_origin_->time_since_epoch() + wall_offset_ - to_unix_time(origin) >
           kMaxOriginError + compute_max_drift(context_.clock.get_time() - session_start_->first);
-  const bool may_be_transit = delay > Duration{} && delay < kMaxTransitTime;
-  const bool is_kept = has_origin && may_be_transit && !is_refuted && !origin_.has_converged();
+  // A step of kMaxTransitTime would have refuted the origin, so such samples were withheld.
+  const bool may_be_transit =
+      delay >= kMaxTransitTime ? has_handshake : delay > Duration{} && !origin_.has_converged();
+  const bool is_kept = has_origin && may_be_transit && !is_refuted;
   is_origin_current_ |= !is_kept || delay <= kMaxOriginJitter;
   if (is_kept) return;
   // A message's uptime is rounded down, so its sample may be a second late. The bound has half.

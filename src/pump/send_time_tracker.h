@@ -28,15 +28,19 @@ class SendTimeTracker {
   void handle_page_clock(const ClockSample& clock);
   /// Takes the clock of a report. Returns true if the controller needs a better origin.
   bool handle_report_clock(const ClockSample& clock);
-  /// True if the message with `header` shows either a step of the clock or a replay. Only a
-  /// handshake can tell which.
-  bool needs_handshake(const UpHeader& header) const;
+  /// Precedes the handling of a message that the pump lacks.
+  void check_message(const UpHeader& header);
+  /// True from a sample that shows either a step of the clock or a replay, until start_session().
+  /// Only a handshake can tell which.
+  bool needs_handshake() const { return needs_handshake_; }
   /// Returns the send time of the requested message, whose segment has `header`.
   Estimate take_send_time(const UpHeader& header);
   /// Returns zero if the time is unknown or implausible.
   PumpTime convert_send_time(TimeAnchor time) const;
 
  private:
+  /// Returns false, and sets `needs_handshake_`, if a sample of `uptime` must not be used.
+  bool check_sample(Duration uptime);
   void add_sample(const ClockSample& clock);
   /// Moves the stored origin by each step of the wall clock since the last call.
   void follow_wall_clock();
@@ -58,6 +62,7 @@ class SendTimeTracker {
   std::optional<Instant> earliest_origin_;
   /// The stored origin is known to be of the present wall clock.
   bool is_origin_current_ = false;
+  bool needs_handshake_ = false;
   /// The bound from before a step of the clock. It applies again once the samples have converged.
   Error suspended_error_{};
 };

@@ -314,6 +314,90 @@ TEST_F(SendTimeTest, LateReplayAfterARestartIsNotTakenForAStep) {
   expect_send_times();
 }
 
+TEST_F(SendTimeTest, LateReportAfterARestartIsNotTakenForAStep) {
+  send_readings(2);
+  path.settings.drop_filter = drop_upward;
+  path.history.clear();
+  const auto is_report = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kKeepalive) && datagram.bytes.size() > 40;
+  };
+  controller.transport->set_battery_percent(50);
+  run_for(5min);
+  const auto report = std::ranges::find_if(path.history, is_report);
+  ASSERT_NE(report, path.history.end());
+  const Datagram withheld = *report;
+  send_readings(2, 10min);
+  pump.restart_node();
+  path.settings.drop_filter = is_report;
+  deliver_datagram(withheld);
+  run_for(2min);
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, LatePageAfterARestartIsNotTakenForAStep) {
+  send_readings(2);
+  pump.restart_node();
+  path.history.clear();
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return drop_upward(datagram) && !datagram.has_type(SegmentType::kHello);
+  };
+  send_readings(1, 10ms);
+  const Segment reject = encode_reject(make_reject(path.history.back().bytes));
+  deliver_datagram({kPumpId, kControllerId, false, reject});
+  run_until_sent(SegmentType::kUpControl);
+  const Datagram page = *std::ranges::find_if(path.history, [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpControl);
+  });
+  path.settings.drop_filter = drop_upward;
+  run_for(20min);
+  deliver_datagram(page);
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpControl);
+  };
+  run_for(1min);
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, ReadingThatWaitsForAnEarlierOneIsNotTakenForAStep) {
+  send_readings(2);
+  pump.restart_node();
+  path.settings.drop_filter = drop_upward;
+  send_readings(1, 10ms);
+  path.history.clear();
+  send_readings(1, 10ms);
+  deliver_datagram(path.history.front());
+  run_for(20min);
+  path.settings.drop_filter = [this](const Datagram& datagram) {
+    const auto header = parse_up_header(datagram.bytes);
+    return header && header->sequence_bits == 3 && pump.read_messages().size() < 3;
+  };
+  run_for(2min);
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, FollowsAStepAlthoughTheRejectIsLost) {
+  send_readings(2);
+  environment.wall_origin += 1h;
+  pump.restart_node();
+  path.settings.drop_filter = drop_downward;
+  send_readings(1);
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, FollowsAStepAlthoughAHelloIsReplayed) {
+  send_readings(2);
+  path.history.clear();
+  controller.restart_node();
+  send_readings(2);
+  const Datagram hello = path.history.front();
+  ASSERT_TRUE(hello.has_type(SegmentType::kHello));
+  environment.wall_origin += 1h;
+  pump.restart_node();
+  deliver_datagram(hello);
+  send_readings(2);
+  expect_send_times();
+}
+
 TEST_F(SendTimeTest, FollowsASmallStepAtOnceWhileThePumpRuns) {
   send_readings(1);
   environment.wall_origin += 5min;
