@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/storage/crc32.h"
+
 namespace fieldmesh {
 namespace {
 
@@ -21,16 +23,27 @@ std::size_t count_values(const EntryMap& entries) {
                                [](const auto& entry) { return entry.second.value.has_value(); });
 }
 
+/// Returns the bits of `name` in Settings::evicted_names.
+std::uint32_t compute_name_mask(std::string_view name) {
+  const std::uint32_t hash = compute_crc32(to_bytes(name));
+  return 1U << (hash % 32) | 1U << (hash / 32 % 32);
+}
+
+bool may_have_evicted(const Settings& settings, std::string_view name) {
+  return (compute_name_mask(name) & ~settings.evicted_names) == 0;
+}
+
 /// `entries` has at most kMaxSettingCount values.
-Settings build_settings(EntryMap entries, PumpTime floor) {
+Settings build_settings(EntryMap entries, PumpTime floor, std::uint32_t evicted_names) {
   while (entries.size() > kMaxSettingCount) {
     const auto evicted = std::ranges::min_element(entries, {}, [](const auto& entry) {
       return std::pair(entry.second.value.has_value(), entry.second.revision);
     });
     floor = std::max(floor, evicted->second.revision);
+    evicted_names |= compute_name_mask(evicted->first);
     entries.erase(evicted);
   }
-  Settings settings{.floor = floor};
+  Settings settings{.floor = floor, .evicted_names = evicted_names};
   for (const auto& [name, entry] : entries) settings.entries.push_back(entry);
   return settings;
 }
@@ -60,7 +73,7 @@ std::optional<Settings> apply_setting_changes(const Settings& settings,
     entry.name.assign(name);
   }
   if (count_values(entries) > kMaxSettingCount) return std::nullopt;
-  return build_settings(std::move(entries), floor);
+  return build_settings(std::move(entries), floor, settings.evicted_names);
 }
 
 MergedSettings merge_settings(const Settings& desired, const Settings& reported,
@@ -72,15 +85,22 @@ MergedSettings merge_settings(const Settings& desired, const Settings& reported,
   std::erase_if(merged, [&](const auto& entry) {
     return !own_entries.contains(entry.first) && entry.second.revision <= desired.floor;
   });
+  bool has_overridden_value = false;
   for (auto [name, entry] : own_entries) {
     const auto rival = reported_entries.find(name);
     const bool has_rival = rival != reported_entries.end();
     const PumpTime rival_revision = has_rival ? rival->second.revision : reported.floor;
     if (entry.revision <= rival_revision) {
       if (has_rival && rival->second.value == entry.value) continue;
-      // The floor does not say which names were evicted.
-      const bool is_undelivered = entry.value && entry.value != previous_report.find_value(name);
-      if (!preferred_names.contains(std::string(name)) && (has_rival || !is_undelivered)) continue;
+      if (!preferred_names.contains(std::string(name))) {
+        const bool is_undelivered = entry.value && entry.value != previous_report.find_value(name);
+        if (has_rival || !is_undelivered) continue;
+        // The floor may stand for a later unset of this name. If the filter errs, the status tells.
+        if (may_have_evicted(reported, name)) {
+          has_overridden_value = true;
+          continue;
+        }
+      }
       entry.revision = std::min(get_successor(rival_revision), kMaxRevision);
     }
     merged[name] = entry;
@@ -92,8 +112,9 @@ MergedSettings merge_settings(const Settings& desired, const Settings& reported,
       return entry.second.value && !reported.find_value(entry.first);
     });
   }
-  return {build_settings(std::move(merged), std::max(desired.floor, reported.floor)),
-          has_dropped_values};
+  return {build_settings(std::move(merged), std::max(desired.floor, reported.floor),
+                         desired.evicted_names | reported.evicted_names),
+          has_dropped_values || has_overridden_value};
 }
 
 }  // namespace fieldmesh

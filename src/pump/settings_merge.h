@@ -22,12 +22,14 @@ PumpTime get_highest_revision(const Settings& settings);
 
 struct MergedSettings {
   Settings settings;
-  /// Some values of `desired` did not fit beside those of `reported`.
+  /// Some values of `desired` did not fit beside those of `reported`, or may precede an unset that
+  /// it has evicted.
   bool has_dropped_values = false;
 };
 
-/// Takes the higher revision of each name, except that `desired` wins for `preferred_names`. The
-/// floor of `reported` unsets no value that `previous_report` lacks, which is still undelivered.
+/// Takes the higher revision of each name, except that `desired` wins for `preferred_names`. A
+/// value that `previous_report` lacks is still undelivered. The floor of `reported` unsets it only
+/// if its name may be among the evicted ones.
 MergedSettings merge_settings(const Settings& desired, const Settings& reported,
                               const Settings& previous_report,
                               const std::set<std::string>& preferred_names);

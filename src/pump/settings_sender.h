@@ -16,7 +16,7 @@ enum class SettingsState : std::uint8_t {
   kApplied,  // The controller has reported the desired settings since the pump's start or a move.
   kPending,  // Its last report differs, or it has sent none since a change.
   kUnknown,
-  kRefused,  // The controller had no room for some of the values, which the pump has dropped.
+  kRefused,  // The pump has dropped some values; see MergedSettings::has_dropped_values.
 };
 
 struct SettingsStatus {

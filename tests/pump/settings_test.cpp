@@ -139,6 +139,31 @@ TEST_F(SettingsTest, OtherPumpsEvictionsUnsetOnlyDeliveredValues) {
   expect_applied(pump, {{"pending", 2}});
 }
 
+TEST_F(SettingsTest, PendingValueDoesNotReturnAfterAnotherPumpHasUnsetAndEvictedIt) {
+  controller.is_paused = true;
+  deliver_changes(pump, {{"pending", 2}});
+  move_controller(*pumps[1]);
+  controller.restart_node();
+  run_for(2min);
+  deliver_changes(*pumps[1], {{"pending", {}}});
+  for (char name = 'a'; name < 'h'; ++name) deliver_changes(*pumps[1], {{{name}, {}}});
+  controller.restart_node();
+  move_controller(pump);
+  run_for(2min);
+  EXPECT_EQ(get_values(), SettingValues{});
+  EXPECT_EQ(get_status(pump).state, SettingsState::kRefused);
+  deliver_changes(pump, {{"pending", 3}});
+  expect_applied(pump, {{"pending", 3}});
+}
+
+TEST(SettingsFormatTest, ReleasedCopyWithAFloorKeepsItsBytes) {
+  const Bytes<16> released{0, 0, 0, 0, 7, 0x81, 'a', 0, 0, 0, 0, 9, 0, 0, 0, 5};
+  const Settings settings = parse_settings(released).value();
+  EXPECT_EQ(settings.floor, PumpTime{7});
+  EXPECT_EQ(settings.find_value("a"), 5);
+  EXPECT_THAT(encode_settings(settings), testing::ElementsAreArray(released));
+}
+
 TEST_F(SettingsTest, EvictionsOfACutOffPumpUnsetNoValueOfTheNewOwner) {
   deliver_changes(pump, {{"kept", 1}});
   path.unreachable_ids = {kPumpId};

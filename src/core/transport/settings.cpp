@@ -9,7 +9,10 @@ namespace {
 
 /// Set beside the size of the name.
 constexpr std::uint8_t kHasValueFlag = 0x80;
-constexpr std::size_t kMaxSettingsBytes = 5 + kMaxSettingCount * (10 + kMaxSettingNameBytes);
+/// Less than any entry, so the size tells whether a copy has Settings::evicted_names.
+constexpr std::size_t kFilterBytes = 4;
+constexpr std::size_t kMaxSettingsBytes =
+    5 + kMaxSettingCount * (10 + kMaxSettingNameBytes) + kFilterBytes;
 static_assert(sizeof(SettingsDigest) + kMaxSettingsBytes + sizeof(DownHeader::salt) <=
               kMaxPayloadBytes);
 
@@ -41,6 +44,7 @@ Payload encode_settings(const Settings& settings) {
         .write_bytes(encode_pump_time(entry.revision));
     if (entry.value) writer.write_u32(static_cast<std::uint32_t>(*entry.value));
   }
+  if (settings.evicted_names != 0) writer.write_u32(settings.evicted_names);
   return bytes;
 }
 
@@ -48,7 +52,7 @@ std::optional<Settings> parse_settings(ByteView bytes) {
   if (bytes.empty()) return Settings{};
   Reader reader(bytes);
   Settings settings{.floor = read_pump_time(reader)};
-  for (std::string_view previous_name; reader.get_remaining_size() > 0;) {
+  for (std::string_view previous_name; reader.get_remaining_size() > kFilterBytes;) {
     const std::uint8_t header = reader.read_u8();
     const ByteView name_bytes = reader.read_view(header % kHasValueFlag);
     const std::string_view name(reinterpret_cast<const char*>(name_bytes.data()),
@@ -59,6 +63,10 @@ std::optional<Settings> parse_settings(ByteView bytes) {
     entry.name.assign(name);
     if (header >= kHasValueFlag) entry.value = static_cast<std::int32_t>(reader.read_u32());
     previous_name = name;
+  }
+  if (reader.get_remaining_size() > 0) {
+    settings.evicted_names = reader.read_u32();
+    if (settings.evicted_names == 0) return std::nullopt;
   }
   if (!reader.is_complete() || (settings.entries.empty() && settings.floor == PumpTime{}))
     return std::nullopt;

@@ -34,6 +34,8 @@ struct Settings {
   StaticVector<Setting, kMaxSettingCount> entries;
   /// The highest revision of an evicted entry. A name without an entry is unset as of this one.
   PumpTime floor{};
+  /// A Bloom filter of the evicted names. It lacks those that version 0.4.0 has evicted.
+  std::uint32_t evicted_names = 0;
 
   std::optional<std::int32_t> find_value(std::string_view name) const;
 };
