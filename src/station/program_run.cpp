@@ -32,7 +32,7 @@ void ProgramRun::set_occurrence(const Occurrence& start) {
   occurrence = start;
   // Two time zones can give one local time to different starts.
   request_prefix =
-      fmt::format("program/{}/{}@{}/", program_name, start.local_time,
+      fmt::format("{}{}/{}@{}/", kRunRequestPrefix, program_name, start.local_time,
                   std::chrono::floor<std::chrono::seconds>(start.time.time_since_epoch()).count());
 }
 

@@ -52,6 +52,9 @@ struct RunOrigin {
   std::set<std::uint64_t> earlier_boot_ids;
 };
 
+/// Starts the request id of each command of any run.
+inline constexpr std::string_view kRunRequestPrefix = "program/";
+
 struct ProgramRun {
   std::string program_name;
   std::string time_zone;
@@ -72,6 +75,8 @@ struct ProgramRun {
   bool has_lost_history = false;
   /// An operator has paused or deleted the program.
   bool is_stopped = false;
+  /// The elapsed time then, if it is known.
+  std::optional<std::chrono::milliseconds> stopped_after;
 
   /// Makes a timetable the run of `start`.
   void set_occurrence(const Occurrence& start);
@@ -87,7 +92,7 @@ struct ProgramRun {
 };
 
 std::string_view get_result_name(WateringResult result);
-/// The stored form, which lacks `is_stopped`.
+/// The stored form, which lacks `is_stopped` and `stopped_after`.
 std::string serialize_run(const ProgramRun& run);
 ProgramRun parse_run(std::string_view text);
 

@@ -52,8 +52,6 @@ CREATE TABLE runs (
 ) STRICT;
 DROP INDEX IF EXISTS unfinished_runs;
 CREATE INDEX unfinished_runs ON runs (id) WHERE NOT is_finished;
-CREATE INDEX runs_by_start ON runs (start_ms);
-CREATE INDEX runs_by_program ON runs (program, start_ms);
 CREATE INDEX missed_runs ON runs (missed_at_ms) WHERE missed_at_ms IS NOT NULL;
 INSERT INTO runs
   SELECT id, program, local_time, CAST(coalesce(json ->> 'time_zone', '') AS BLOB),
@@ -65,6 +63,12 @@ INSERT INTO runs
   FROM (SELECT *, iif(json_valid(CAST(document AS TEXT)), CAST(document AS TEXT), '{}') AS json
         FROM old_runs);
 DROP TABLE old_runs;
+-- The run's elapsed time at its stop, if that is known.
+ALTER TABLE runs ADD COLUMN stopped_after_ms INTEGER;
+-- Grows with a run that is recorded while the clock is before an earlier run's start.
+ALTER TABLE runs ADD COLUMN clock_epoch INTEGER NOT NULL DEFAULT 0;
+CREATE INDEX runs_by_start ON runs (clock_epoch, start_ms);
+CREATE INDEX runs_by_program ON runs (program, clock_epoch, start_ms);
 PRAGMA user_version = 2;
 )sql";
 

@@ -142,6 +142,7 @@ void ProgramStore::change_program(const std::string& name, ProgramChange change,
       return;
     }
     start_due_runs(name, clocks);
+    record_stop_times(name, clocks);
     if (change == ProgramChange::kDelete) return delete_program(database, name, clocks.wall_time);
     stop_runs(database, key);
     database.execute_statement(
@@ -149,6 +150,20 @@ void ProgramStore::change_program(const std::string& name, ProgramChange change,
         "WHERE name = ? AND NOT is_paused",
         clocks.wall_time, key);
   });
+}
+
+void ProgramStore::record_stop_times(const std::string& name, const HostClocks& clocks) {
+  for (const RunKey& key : list_started_runs(name)) {
+    std::optional<StoredRun> stored;
+    try {
+      stored = find_run(key);
+    } catch (const Json::exception&) {
+      continue;  // An unreadable run must not prevent the stop.
+    }
+    if (!stored) continue;
+    get_database().execute_statement("UPDATE runs SET stopped_after_ms = ? WHERE id = ?",
+                                     stored->run.update_clocks(clocks).count(), key.id);
+  }
 }
 
 void ProgramStore::abandon_restored_runs() {
@@ -267,20 +282,26 @@ void ProgramStore::start_run(ProgramRun timetable, const Occurrence& start,
   const std::string document = serialize_run(run);
   get_database().execute_statement(
       "INSERT OR IGNORE INTO runs "
-      "(program, local_time, time_zone, start_ms, missed_at_ms, is_finished, document) "
-      "SELECT name, ?1, ?2, ?3, nullif(?4, 0), ?5, ?6 FROM programs "
+      "(program, local_time, time_zone, start_ms, missed_at_ms, is_finished, document, "
+      "clock_epoch) "
+      "SELECT name, ?1, ?2, ?3, nullif(?4, 0), ?5, ?6, coalesce((SELECT clock_epoch + (start_ms > "
+      "?8) "
+      "FROM runs ORDER BY clock_epoch DESC, start_ms DESC LIMIT 1), 0) FROM programs "
       "WHERE name = ?7 AND NOT is_paused AND coalesce(min_clock_ms, effective_at_ms) < ?3",
       to_bytes(start.local_time), to_bytes(run.time_zone), start.time, missed_at,
-      missed_at == start.time, to_bytes(document), to_bytes(run.program_name));
+      missed_at == start.time, to_bytes(document), to_bytes(run.program_name), clocks.wall_time);
 }
 
-bool ProgramStore::has_active_run(const ProgramRun& run, const HostClocks& clocks) const {
-  const auto keys = query_run_keys(
+std::vector<RunKey> ProgramStore::list_started_runs(const std::string& name) const {
+  return query_run_keys(
       get_database(),
       "INDEXED BY unfinished_runs "
       "WHERE NOT is_finished AND program = ? AND NOT is_stopped AND missed_at_ms IS NULL",
-      to_bytes(run.program_name));
-  return std::ranges::any_of(keys, [&](const RunKey& key) {
+      to_bytes(name));
+}
+
+bool ProgramStore::has_active_run(const ProgramRun& run, const HostClocks& clocks) const {
+  return std::ranges::any_of(list_started_runs(run.program_name), [&](const RunKey& key) {
     std::optional<StoredRun> other = find_run(key);
     return other && other->run.update_clocks(clocks) < other->run.get_duration();
   });
@@ -297,10 +318,9 @@ void ProgramStore::update_run(const RunKey& key, const ProgramRun& run, bool is_
 
 std::vector<RunKey> ProgramStore::list_runs(const std::optional<std::string>& name,
                                             std::size_t max_count) const {
-  if (!name)
-    return query_run_keys(get_database(), "ORDER BY start_ms DESC, id DESC LIMIT ?", max_count);
-  return query_run_keys(get_database(), "WHERE program = ? ORDER BY start_ms DESC, id DESC LIMIT ?",
-                        to_bytes(*name), max_count);
+  const std::string order = "ORDER BY clock_epoch DESC, start_ms DESC, id DESC LIMIT ?";
+  if (!name) return query_run_keys(get_database(), order, max_count);
+  return query_run_keys(get_database(), "WHERE program = ? " + order, to_bytes(*name), max_count);
 }
 
 std::vector<RunKey> ProgramStore::list_unfinished_runs() const {
@@ -309,10 +329,14 @@ std::vector<RunKey> ProgramStore::list_unfinished_runs() const {
 
 std::optional<StoredRun> ProgramStore::find_run(const RunKey& key) const {
   Query row = get_database().start_query(
-      "SELECT document, is_stopped, is_finished FROM runs WHERE id = ?", key.id);
+      "SELECT document, is_stopped, is_finished, coalesce(stopped_after_ms, -1) FROM runs WHERE id "
+      "= ?",
+      key.id);
   if (!row.fetch_row()) return std::nullopt;
   StoredRun stored{parse_run(to_string_view(row.get_blob(0))), row.get_integer<bool>(2)};
   stored.run.is_stopped = row.get_integer<bool>(1);
+  if (const auto elapsed_ms = row.get_integer<std::int64_t>(3); elapsed_ms >= 0)
+    stored.run.stopped_after = std::chrono::milliseconds(elapsed_ms);
   return stored;
 }
 

@@ -84,7 +84,7 @@ class ProgramStore {
   void start_run(ProgramRun timetable, const Occurrence& start, const HostClocks& clocks);
   /// Leaves `is_stopped` as it is.
   void update_run(const RunKey& key, const ProgramRun& run, bool is_finished);
-  /// Latest start first.
+  /// Latest start first. The runs after a correction of the clock count as later than those before.
   std::vector<RunKey> list_runs(const std::optional<std::string>& name,
                                 std::size_t max_count) const;
   /// In order of insertion.
@@ -99,6 +99,10 @@ class ProgramStore {
   Database& get_database() const;
   /// Records the due starts of `name`, before a change makes them no longer due.
   void start_due_runs(const std::string& name, const HostClocks& clocks);
+  /// Returns the unfinished runs of `name` that are neither stopped nor missed.
+  std::vector<RunKey> list_started_runs(const std::string& name) const;
+  /// Sets ProgramRun::stopped_after of each of those.
+  void record_stop_times(const std::string& name, const HostClocks& clocks);
   /// True if another run of the program of `run` is within its timetable.
   bool has_active_run(const ProgramRun& run, const HostClocks& clocks) const;
   /// Also true if only a clock that was ahead of `now` has missed `start`.

@@ -71,8 +71,8 @@ WateringResult RunDecider::decide_result(const RunBatch& batch, NodeId controlle
   if (run_.has_lost_history && assessment.result != WateringResult::kWatered)
     return WateringResult::kUnknown;
   const bool is_over = elapsed_ >= batch.end;
-  if (run_.is_stopped && !is_over && assessment.result != WateringResult::kWatered)
-    return WateringResult::kStopped;
+  const bool is_stopped = run_.is_stopped && run_.stopped_after.value_or(elapsed_) < batch.end;
+  if (is_stopped && assessment.result != WateringResult::kWatered) return WateringResult::kStopped;
   const bool is_decided = !assessment.is_in_progress && (!assessment.is_retryable || is_over);
   const bool is_unproven =
       assessment.result == WateringResult::kMissed && !has_complete_history(batch, controller);

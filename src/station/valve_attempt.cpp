@@ -21,9 +21,10 @@ constexpr std::chrono::seconds kToleratedShortfall{20};
 struct BatchHistory {
   const Command* last_open = nullptr;
   bool has_interruption = false;
-  // These three concern the commands of others after `last_open`.
+  // These four concern the commands of others after `last_open`.
   bool has_close = false;
   bool has_applied_open = false;
+  bool has_applied_operator_open = false;
   bool has_pending_open = false;
 };
 
@@ -54,6 +55,8 @@ BatchHistory scan_history(std::string_view batch_prefix, std::span<const Command
     has_own_close |= is_own(command);
     history.has_close |= !is_open;
     history.has_applied_open |= is_open && is_applied;
+    history.has_applied_operator_open |=
+        is_open && is_applied && !command.request_id.starts_with(kRunRequestPrefix);
     history.has_pending_open |= is_open && is_outcome_pending(outcome);
   }
   assessment.needs_close =
@@ -86,7 +89,8 @@ ValveAssessment assess_valve(const ProgramRun& run, std::size_t batch_index,
                              std::span<const Command> history, const RunEvents& events) {
   const RunBatch& batch = run.batches.at(batch_index);
   ValveAssessment assessment{.is_retryable = true};
-  const auto [last_open, has_interruption, has_close, has_applied_open, has_pending_open] =
+  const auto [last_open, has_interruption, has_close, has_applied_open, has_applied_operator_open,
+              has_pending_open] =
       scan_history(make_batch_prefix(run, batch_index), history, assessment);
   if (last_open) assessment.result = classify_open(*last_open, assessment);
   if (last_open && assessment.result == WateringResult::kWatered) {
@@ -102,7 +106,7 @@ ValveAssessment assess_valve(const ProgramRun& run, std::size_t batch_index,
   const auto is_in_batch = [&batch](const auto& time) { return time && *time < batch.end; };
   const bool is_replaced = has_close || has_applied_open;
   if (is_in_batch(events.operator_close) ||
-      (has_applied_open && is_in_batch(events.operator_open))) {
+      (has_applied_operator_open && is_in_batch(events.operator_open))) {
     assessment.result = WateringResult::kOverridden;
     assessment.is_in_progress &= !is_replaced;
   } else if (is_in_batch(events.foreign_movement)) {

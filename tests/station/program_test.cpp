@@ -123,6 +123,12 @@ TEST_F(ValveAssessmentTest, OnlyAnOperatorsCommandBeforeTheEndOverrides) {
   EXPECT_EQ(assess_history({.operator_open = 1300s}).result, WateringResult::kInterrupted);
 }
 
+TEST_F(ValveAssessmentTest, EarlierOpenOfAnOperatorDoesNotExcuseAnotherProgramsOpen) {
+  add_own_open(ValveOutcome::kApplied);
+  add_command(ValveAction::kOpen, ValveOutcome::kApplied, "program/flush/start/0/2/0");
+  EXPECT_EQ(assess_history({.operator_open = 10s}).result, WateringResult::kInterrupted);
+}
+
 TEST_F(ValveAssessmentTest, StopClosesUntilAnotherCommandIsApplied) {
   add_own_open(ValveOutcome::kApplied);
   for (const ValveOutcome outcome :
