@@ -20,7 +20,7 @@ every outcome that it did not recognise for an operator's override. Closes at ot
 | Marks that the station stores at each pass | After an outage across the start, every close of the outage is in doubt, and its valve stays dry. |
 | A query of each controller at the start | It fails for the same late runs, and takes 167 s for 3,333 controllers. |
 | Every restart of a controller in a run ends its proof | Each battery change would leave a valve dry. |
-| The standbys confirm that they closed nothing | The only complete answer to a rollback inside a failover. It needs a new exchange, and a dead standby would leave valves dry. Not built. |
+| The standbys confirm that they closed nothing | The only complete answer to a rollback inside a failover. It needs a new exchange, and a dead standby would leave valves dry. Built later: see the last section. |
 
 **A wrong guess.** A durable count does not reveal a rollback to an image that was taken after the owner's last contact: the count is then the one that the owner knows.
 So a restart counts as a movement if the controller has a standby and the pump may have lost it meanwhile (a start of the pump, a move, or 45 s without any controller).
@@ -54,3 +54,26 @@ That is the remaining case above. The pump may even hear the controller througho
 A lost disk or a restart during a move was dated at the next status's boot, which could be a plain restart in a later run. It is now dated no later than when the pump found it.
 A message that overtook a new session's first page counted as a contact with the previous boot, so a rollback within a failover went unnoticed. Only an advancing counter of the old session counts now.
 An outage of the pump covers closes until 3 minutes after its end, so a controller that was off for days is watered.
+
+## Asking the standbys
+
+The distrust of a restart after an outage guessed at a failover from the owner's silence. It missed a cut of one controller, and it left valves dry after outages in which nothing had been closed. It is deleted.
+After any restart of a controller, the owner now asks its standbys (`StandbyInquirer`). Only the chosen design was built.
+
+| Option | Result |
+| --- | --- |
+| The controller marks each failover on its flash | An image from before the mark lacks it, and a failing flash cannot write it. |
+| Trust a restart that leaves less than the 45 s of a failover unobserved | A battery change takes longer, and a standby delivers a close for 24 hours after a failover. |
+| The controller asks its standbys at each boot | Two more handshakes for each controller in a cold start, and firmware that has no room |
+| The standbys list their closes in their summaries | Absence needs a fresh summary from each, which floods the farm, and a block's close has 3,333 entries. |
+| The standby answers from its database | It would water after a power cut of the whole farm. But that disk can be rolled back too, or refuse the close's write. |
+| The standby answers from its RAM, and its start counts as a close (chosen) | No disk and no wall clock takes part. |
+
+- The answer is an age on the standby's boot clock. The hidden close is dated at that time or at the controller's boot, whichever is earlier, and ignored if a status has followed it.
+- The query has a random nonce. The pump's request serial was the first idea, but a relay could predict it, and fetch the answer before the close.
+- The owner asks the standbys of the statuses before and after the restart. If two tables of assignments lie between those, the restart has no proof.
+- The first boot that a pump hears causes an inquiry only for a run that began before it, so a cold start sends none. That doubt is kept in RAM: after a boot of the host a run distrusts a week, and a stored doubt would leave a new farm dry.
+  So it is lost if the pump restarts between that controller's very first contact and its first status. The count of tables is in RAM too.
+
+**Cost.** A status and a controller's record have 6 more bytes. A restart of a controller with standbys costs one status, and a query and an answer for each standby, which 13 controllers can share.
+A valve stays dry, with an alarm, if its controller restarts in a run while a standby is dead, or has restarted in that run too.

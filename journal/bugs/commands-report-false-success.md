@@ -14,8 +14,7 @@
 | SIGTTOU, SIGIO and others left the actuator of `field_device.py` on. | It listed the signals to handle. | It lists the exceptions, and ignores the terminal's two. |
 | A sensor file of 70 kB turned the actuator off at each reading. | The daemon ends a connection for such a line. | The example skips a reading over 200 bytes. |
 
-**Cost.** The floor cannot say which names it covers. So if the other pump unsets the very name that is pending, and then evicts it with six further names, the pending value returns.
-A filter of evicted names would tell most such cases, but changes the controller's stored format and saturates.
+**Cost.** The floor cannot say which names it covers, which left [another bug](pending-setting-undoes-unset.md).
 
 **Tests.** `SettingsTest` (`OtherPumpsEvictions...`, `EvictionsOfACutOffPump...`, `LaterChangeWins...`, `ReportIsStored...`), `test_moved_settings.py`, and in `test_settings.py`, `test_blocks.py`
 and `test_field_device.py` the cases for a revoked device, a damaged row, each stop signal, a background job and an oversized reading.
