@@ -19,6 +19,7 @@ SendTimeTracker::SendTimeTracker(const PumpContext& context, ReadingState& state
   const std::optional<WallTime> origin = to_wall_time(state_.position_time.origin);
   // An origin without a bound is the controller's copy, which may be of any clock.
   is_origin_current_ = origin && state_.sent_error != Error{} &&
+                       state_.position_time.uptime < kUnknownUptime &&
                        *origin + state_.position_time.uptime >= context_.steady_clock_begin;
 }
 
@@ -33,12 +34,7 @@ void SendTimeTracker::start_session() {
 
 void SendTimeTracker::start_range(const InventoryEntry& entry) {
   follow_wall_clock();
-  // Corruption has taken the anchors of these messages, so the series' origin cannot date them.
-  const bool has_lost_uptime = !entry.is_running_boot && entry.time.origin == PumpTime{} &&
-                               entry.time.uptime == Uptime{} &&
-                               state_.position_time.uptime > Uptime{};
-  if (std::exchange(state_.clock_series, get_series(entry.stream)) != get_series(entry.stream) ||
-      has_lost_uptime) {
+  if (std::exchange(state_.clock_series, get_series(entry.stream)) != get_series(entry.stream)) {
     origin_ = {};
     earliest_origin_.reset();
     is_origin_current_ = false;

@@ -1,4 +1,4 @@
-#include "support/transport/testbed.h"
+#include "support/transport/holder_testbed.h"
 
 namespace fieldmesh::test {
 namespace {
@@ -461,6 +461,38 @@ TEST_F(SendTimeTest, ControllerLearnsTheCorrectedClockForLaterRefills) {
   pump.restart_node(Disk{});
   expect_send_times();
 }
+
+/// Each pair has the seconds between two readings, and the indices of the corrupt ones.
+struct CorruptOutboxTest : testing::TestWithParam<std::pair<int, std::vector<int>>>,
+                           HolderTestbed {};
+
+TEST_P(CorruptOutboxTest, SendTimeIsRightOrUnknown) {
+  const auto& [interval_s, corrupt_indices] = GetParam();
+  run_for(5h);
+  std::vector<WallTime> send_times;
+  for (int index = 0; index < 8; ++index) {
+    if (index == 6) run_for(kSendTimePeriod);  // The last two are in a new stream.
+    send_times.push_back(environment.get_wall_time());
+    controller.send_messages(1);
+    run_for(1s * interval_s);
+  }
+  const auto positions = list_records(kOutboxRegion, RecordType::kOutboxMessage);
+  for (const int index : corrupt_indices) corrupt_record_at(kOutboxRegion, positions.at(index));
+  replace_disk(pump);
+  run_for(10min);
+  const std::vector<InboxMessage> messages = pump.read_messages();
+  ASSERT_EQ(messages.size(), send_times.size() - corrupt_indices.size());
+  for (const InboxMessage& message : messages) {
+    const std::size_t index = to_underlying(message.id.sequence);
+    const WallTime time = to_wall_time(message.sent_at).value_or(send_times.at(index));
+    EXPECT_LE(std::abs((time - send_times[index]) / 1ms), 1000) << "reading " << index;
+  }
+  EXPECT_NE(messages.back().sent_at, PumpTime{});
+}
+
+INSTANTIATE_TEST_SUITE_P(Records, CorruptOutboxTest,
+                         testing::Values(std::pair(30, std::vector{0}),
+                                         std::pair(3000, std::vector{2})));
 
 }  // namespace
 }  // namespace fieldmesh::test

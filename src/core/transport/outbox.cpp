@@ -186,7 +186,7 @@ TimeAnchor Outbox::get_message_time(MessageId id) const {
   const auto time = id.sequence == get_range().end
                         ? TimeAnchor{to_uptime(context_.clock.get_time())}
                         : expand_message_time(id);
-  if (!time) return {};
+  if (!time) return {kUnknownUptime};
   if (is_of_this_boot(id.sequence)) return {time->uptime, clock_origin_};
   return {time->uptime,
           time->origin != PumpTime{} ? time->origin : history_.find_origin(id.sequence)};
@@ -256,17 +256,20 @@ std::optional<TimeAnchor> Outbox::expand_message_time(MessageId id) const {
   std::optional<TimeAnchor> offset;
   for (; sequence < end; sequence = sequence + 1) {
     const auto message = store_.read_outbox(sequence);
-    if (!message) continue;
-    const bool is_in_stream = message->id.stream == id.stream && message->send_time;
+    // The neighbours of an unreadable message may be more than kSendTimePeriod apart.
+    const bool is_in_stream = message && message->id.stream == id.stream && message->send_time;
     const bool has_origin = offset && offset->origin != PumpTime{};
     if (sequence > id.sequence && (!is_in_stream || has_origin)) break;
-    if (!is_in_stream) continue;
+    if (!is_in_stream) {
+      offset.reset();
+      continue;
+    }
     const std::optional<TimeAnchor>& anchor = message->send_time->anchor;
     time = expand_send_time(message->send_time->low_bits, time);
     if (sequence == id.sequence) message_time = time;
     if (anchor) offset = {anchor->uptime - time, anchor->origin};
   }
-  if (!offset && id.stream == stream_) offset = {last_append_time_ - time};
+  if (!offset && sequence == end && id.stream == stream_) offset = {last_append_time_ - time};
   if (!offset) return std::nullopt;
   return TimeAnchor{message_time + offset->uptime, offset->origin};
 }

@@ -15,6 +15,10 @@ namespace fieldmesh {
 inline constexpr unsigned kSendTimeBitCount = 12;
 inline constexpr Uptime kSendTimePeriod{1U << kSendTimeBitCount};
 
+/// Stands for a time that corruption has taken. Each time that is expanded from it is in the
+/// future.
+inline constexpr Uptime kUnknownUptime{0xF000'0000};
+
 constexpr Uptime to_uptime(Instant instant) {
   return std::chrono::floor<Uptime>(instant.time_since_epoch());
 }
