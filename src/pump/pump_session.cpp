@@ -26,6 +26,12 @@ void PumpSession::handle_departure() {
   valve_.handle_departure();
 }
 
+bool PumpSession::is_on_standby() const {
+  if (!has_keys()) return false;
+  if (!seen_at_) return record_->is_on_standby(context_.wall_clock.get_wall_time());
+  return record_->is_standby && context_.clock.get_time() - *seen_at_ < kMaxStandbySilence;
+}
+
 bool PumpSession::keeps_commands_as_standby() const {
   const ValveSender& valve_sender = valve_.get_sender();
   if (!record_ || !record_->has_standby_role || sender_.get_queued_count() > 0 ||
@@ -232,6 +238,7 @@ void PumpSession::record_contact(const UpHeader& header, const RevocationState& 
   contact_at_ = context_.clock.get_time();
   record_->highest_counter = header.counter;
   record_->last_seen_at = context_.get_contact_time();
+  seen_at_ = *contact_at_ - (context_.wall_clock.get_wall_time() - record_->last_seen_at);
   if (!header.is_message()) record_->battery_percent = header.battery_percent;
   // A confirmation may overtake a segment of the previous state.
   if (state.epoch >= confirmed_epoch_) record_state(state);

@@ -33,9 +33,7 @@ class PumpSession {
   /// True if get_record() has keys under which the controller takes commands.
   bool has_session() const { return has_keys() && !record_->is_secondary; }
   /// True if the controller takes closes and queries from this pump, as its standby.
-  bool is_on_standby() const {
-    return has_keys() && record_->is_on_standby(context_.wall_clock.get_wall_time());
-  }
+  bool is_on_standby() const;
   /// True if this pump can still deliver the queued commands as a standby. A close outlasts the
   /// failover, for as long as an opening that preceded it can run.
   bool keeps_commands_as_standby() const;
@@ -151,6 +149,8 @@ class PumpSession {
   CommandSender sender_;
   ValveSession valve_{context_, writes_, controller_, record_};
   std::optional<Instant> contact_at_;
+  /// ControllerRecord::last_seen_at on the boot clock, if that is of this boot.
+  std::optional<Instant> seen_at_;
   Instant cloned_until_{};
   std::unique_ptr<PingResult> ping_result_;
   SettingsNews settings_news_;

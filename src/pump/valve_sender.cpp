@@ -19,6 +19,7 @@ void ValveSender::restore_command(const Command& command, bool has_heard_control
   // Otherwise the open of a mistyped id would wait for an answer for ever.
   if (queued.is_open() && !has_heard_controller)
     return stage_outcome(queued, ValveOutcome::kUnknown);
+  queued.accepted_at = {};
   queued.may_have_arrived = true;
   queued.awaits_report = command.state != MessageState::kQueued;
   if (queued.is_open()) {

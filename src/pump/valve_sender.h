@@ -80,9 +80,9 @@ class ValveSender {
   unsigned get_barrier_sample_count() const { return barrier_sample_count_; }
 
   std::size_t get_queued_count() const { return queue_.size(); }
-  /// Requires a queued command.
+  /// Requires a queued command. One of an earlier boot counts from the start of this one.
   Duration get_newest_command_age() const {
-    return context_.wall_clock.get_wall_time() - queue_.back().created_at;
+    return context_.clock.get_time() - queue_.back().accepted_at;
   }
   /// True if a command needs a request, now or after hold_runs_before(). Any other queued command
   /// only waits for a report.

@@ -640,6 +640,28 @@ TEST_F(FailoverTest, ControllerRefusesTheCloseOfAPumpThatIsNoLongerItsStandby) {
   EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kUnknown);
 }
 
+TEST_F(FailoverTest, StandbyKeepsACloseAcrossAStepOfItsClock) {
+  const MessageId id = strand_close();
+  environment.wall_origin += 30h;
+  run_for(5min);
+  standby.restart_node();
+  run_for(5min);
+  path.silent_ids = {};
+  run_for(10min);
+  EXPECT_EQ(get_outcome(standby, id), ValveOutcome::kApplied);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(FailoverTest, StandbyTakesACloseJustAfterAStepOfItsClock) {
+  open_valve();
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  environment.wall_origin += 10min;
+  EXPECT_TRUE(standby.transport->send_valve_command(kControllerId, kCloseCommand));
+  run_for(2s);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
 TEST_F(FailoverTest, StandbyGivesUpACloseThatIsOlderThanAnyOpening) {
   const MessageId id = strand_close();
   run_for(23h);
