@@ -62,6 +62,17 @@ std::optional<WallTime> find_first_start_time(const Database& database) {
   return query.fetch_row() ? std::optional(query.get_time(0)) : std::nullopt;
 }
 
+WallTime find_earliest_time_since(const Database& database, WallTime time) {
+  WallTime earliest = time;
+  WallTime earliest_later = time;
+  for (Query query = start_span_query(database); const auto span = fetch_span(query);) {
+    if (span->first - kMaxCommitDelay <= time && time <= span->last + kUpdateInterval)
+      earliest = earliest_later;
+    earliest_later = std::min(earliest_later, span->first);
+  }
+  return earliest;
+}
+
 WallTime find_steady_clock_begin(const Database& database, WallTime now) {
   Query query = start_span_query(database);
   const std::optional<ClockSpan> last = fetch_span(query);

@@ -17,6 +17,9 @@ void record_clock_span(Database& database, WallTime now);
 /// Returns when the first span began: the database's first start, or its upgrade.
 std::optional<WallTime> find_first_start_time(const Database& database);
 
+/// Returns the earliest time that the clock has shown since it first read `time`.
+WallTime find_earliest_time_since(const Database& database, WallTime time);
+
 /// See PumpStore::find_steady_clock_begin().
 WallTime find_steady_clock_begin(const Database& database, WallTime now);
 

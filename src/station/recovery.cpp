@@ -1,5 +1,6 @@
 #include "station/recovery.h"
 
+#include "pump_store/clock_spans.h"
 #include "pump_store/stored_coverage.h"
 
 namespace fieldmesh::station {
@@ -16,9 +17,16 @@ MessagePeriod read_period(const Query& row) {
   return period;
 }
 
+/// Returns the ReadingRange::detected_at of what was found since `loss`, also after a step back.
+TimeRange find_detection_times(const Database& database, const DiskLoss& loss) {
+  return {find_earliest_time_since(database, loss.started_at) - 1s,
+          std::max(loss.started_at, loss.updated_at) + kLossAlarmDuration};
+}
+
 /// Adds the ranges that this pump had acknowledged, and still lacks. Where a range has no send
 /// time, its neighbour or the loss itself gives a bound.
-void add_absent_ranges(const Database& database, NodeId pump_id, Recovery& recovery) {
+void add_absent_ranges(const Database& database, NodeId pump_id, TimeRange detection_times,
+                       Recovery& recovery) {
   const WallTime started_at = recovery.loss.started_at;
   for (Query row = database.start_query(
            "SELECT source, end_sequence - first_sequence,"
@@ -32,9 +40,9 @@ void add_absent_ranges(const Database& database, NodeId pump_id, Recovery& recov
            "    WHERE first_sequence = range.end_sequence AND first_sent_ms BETWEEN 1 AND ?1), ?1),"
            "  state "
            "FROM ranges AS range INDEXED BY ranges_by_time "
-           "WHERE detected_at_ms BETWEEN ?1 - 1000 AND ?2 AND state IN (?3, ?4) AND holder = ?5",
-           started_at, recovery.loss.updated_at + kLossAlarmDuration, RangeState::kPending,
-           RangeState::kMissing, pump_id);
+           "WHERE detected_at_ms BETWEEN ?6 AND ?2 AND state IN (?3, ?4) AND holder = ?5",
+           started_at, detection_times.end, RangeState::kPending, RangeState::kMissing, pump_id,
+           detection_times.begin);
        row.fetch_row();) {
     MessagePeriod period = read_period(row);
     if (started_at < kEarliestValidWallTime) {
@@ -50,7 +58,8 @@ void add_absent_ranges(const Database& database, NodeId pump_id, Recovery& recov
 
 /// Adds the interval before each log of `id` that continues no known range, if the lost database
 /// may have had readings from it. No node can count those.
-void add_unknown_periods(const Database& database, NodeId id, Recovery& recovery) {
+void add_unknown_periods(const Database& database, NodeId id, TimeRange detection_times,
+                         Recovery& recovery) {
   const DiskLoss& loss = recovery.loss;
   const std::vector<StoredInterval> intervals = load_coverage(database, id);
   std::set<SequenceNumber> ends;
@@ -63,8 +72,8 @@ void add_unknown_periods(const Database& database, NodeId id, Recovery& recovery
     const MessagePeriod period{.from = to_wall_time(intervals[index].from),
                                .to = to_wall_time(intervals[index].to)};
     if (intervals[index].state != CoverageState::kUnverified ||
-        ends.contains(next.first.sequence) || detected_at < loss.started_at - 1s ||
-        detected_at > loss.updated_at + kLossAlarmDuration ||
+        ends.contains(next.first.sequence) || detected_at < detection_times.begin ||
+        detected_at > detection_times.end ||
         (period.from > loss.started_at && loss.started_at >= kEarliestValidWallTime)) {
       continue;
     }
@@ -123,9 +132,10 @@ Recovery load_recovery(const Database& database, const DiskLoss& loss, NodeId pu
     recovery.sites[row.get_integer<NodeId>(0)] = {.is_valve_closed = row.get_integer<bool>(4),
                                                   .recovered = read_period(row)};
   }
-  add_absent_ranges(database, pump_id, recovery);
-  for (const NodeId id : list_alarm_candidates(database, loss.started_at - 1s))
-    add_unknown_periods(database, id, recovery);
+  const TimeRange detection_times = find_detection_times(database, loss);
+  add_absent_ranges(database, pump_id, detection_times, recovery);
+  for (const NodeId id : list_alarm_candidates(database, detection_times.begin))
+    add_unknown_periods(database, id, detection_times, recovery);
   const std::vector<NodeId> sources = list_range_sources(database, kNoNode, SIZE_MAX);
   recovery.ids_with_ranges.insert(sources.begin(), sources.end());
   return recovery;

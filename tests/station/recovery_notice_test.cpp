@@ -98,6 +98,15 @@ TEST_F(RecoveryNoticeTest, NamesSitesAndPeriodsAndLastsAcrossRestarts) {
   EXPECT_FALSE(is_recent_loss(reader, recovery.loss, clock.time + 169h));
 }
 
+TEST_F(RecoveryNoticeTest, CountsTheRangesThatAreFoundAfterAStepBack) {
+  commit_batch({.refilling_ids = {kSource}});
+  clock.time -= 30min;
+  commit_inventory();
+  const SiteRecovery site = load_notice().sites[kSource];
+  EXPECT_EQ(site.lost.message_count, 10);
+  EXPECT_EQ(site.awaited.message_count, 10);
+}
+
 TEST_F(RecoveryNoticeTest, RangesOfARevokedPumpAreNotPartOfIt) {
   commit_inventory();
   ReadingRange foreign = make_reading_range(kMissing, 30, 40);
