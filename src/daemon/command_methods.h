@@ -23,7 +23,7 @@ class CommandMethods {
         order_(started_at),
         open_limit_(node.get_transport(), store,
                     {.read_clocks = [] { return read_host_clocks(get_system_time()); },
-                     .load_valve_events = [&store] { return store.load_valve_events(); }},
+                     .load_valve_events = [&store] { return store.load_rebased_valve_events(); }},
                     max_open_count) {}
 
   // As in NodeRole.

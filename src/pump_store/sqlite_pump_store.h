@@ -77,6 +77,10 @@ class SqlitePumpStore final : public PumpStore {
   std::vector<ValveEvent> load_valve_events() const {
     return fieldmesh::load_valve_events(database_);
   }
+  std::vector<ValveEvent> load_rebased_valve_events() const {
+    return fieldmesh::load_rebased_valve_events(database_,
+                                                read_host_clocks(clock_.get_wall_time()).boot_id);
+  }
   /// True once a write of an event has met a damaged page. The table is then no longer written.
   bool has_lost_valve_events() const { return has_lost_valve_events_; }
 
