@@ -33,7 +33,7 @@ void parse_contact_evidence(const ContactJson& document, ContactSnapshot& snapsh
   snapshot.previous_digest = parse_hex_field<DigestPrefix>(document, "previous_digest");
   snapshot.listening_time = std::chrono::seconds{document.at("listening_s").get<std::uint32_t>()};
   snapshot.earliest_at = parse_contact_time(document.at("earliest_ms"));
-  if (document.at("silent_pumps").size() > kMaxSilentPumpCount)
+  if (document.at("silent_pumps").size() > kMaxPumpCount)
     throw std::invalid_argument("silent_pumps has too many entries");
   for (NodeId id{}; const ContactJson& entry : document.at("silent_pumps")) {
     snapshot.silent_pumps.push_back(

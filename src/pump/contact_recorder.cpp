@@ -192,7 +192,7 @@ void ContactRecorder::record_pump_contacts() {
     const std::optional<Instant> silent_since = freshness_.find_silence_start(id);
     const Duration silence = silent_since ? get_time() - *silent_since : Duration{};
     const bool is_silent = silence >= kMinPumpSilenceTime;
-    if (is_silent && snapshot.silent_pumps.size() < kMaxSilentPumpCount) {
+    if (is_silent && snapshot.silent_pumps.size() < kMaxPumpCount) {
       snapshot.silent_pumps.push_back(
           {id, static_cast<std::uint32_t>(std::min(silence, kMaxPumpSilenceTime) / 1s)});
       if (freshness_.get_contact(id).unreachable_since) snapshot.unreachable_pump_ids.push_back(id);

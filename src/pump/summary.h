@@ -8,14 +8,12 @@ namespace fieldmesh {
 
 /// Successive summaries name further ones.
 inline constexpr std::size_t kMaxMissingIdCount = 16;
-/// Further pumps do not count as silent.
-inline constexpr std::size_t kMaxSilentPumpCount = 32;
 /// A challenge of more pumps is a roll call.
 inline constexpr std::size_t kMaxChallengedIdCount = 16;
 /// Further echoes of a summary form a GroupEcho, and those beyond that wait for the next summary.
 inline constexpr std::size_t kMaxSingleEchoCount = 12;
 inline constexpr std::size_t kMaxEchoCount = 128;
-inline constexpr std::size_t kMaxSummaryBytes = 2400;
+inline constexpr std::size_t kMaxSummaryBytes = 3000;
 
 /// Milliseconds on the monotonic clock of a summary's pump, from an origin above its earlier boots.
 /// 48 bits. Zero means that there is no summary.

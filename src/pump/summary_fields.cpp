@@ -289,7 +289,7 @@ std::optional<Summary> parse_summary_fields(NodeId pump_id, SummaryVersion versi
   });
   if (mask[kEvidenceBit]) {
     OrderEvidence& evidence = summary.evidence.emplace(reader.read_evidence());
-    if (mask[kSilentPumpsBit]) reader.read_field(evidence.silent_pumps, kMaxSilentPumpCount);
+    if (mask[kSilentPumpsBit]) reader.read_field(evidence.silent_pumps, kMaxPumpCount);
   }
   if (mask[kEchoesBit]) summary.echoes = reader.read_echoes();
   if (mask[kGroupEchoBit]) summary.group_echo = reader.read_group();

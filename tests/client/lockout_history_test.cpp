@@ -79,6 +79,24 @@ TEST_F(LockoutHistoryTest, EmptyPumpExcusesADeadOneThatNobodyCanIntroduce) {
       << "a listed pump that nobody has heard is not installed yet";
 }
 
+TEST(LockoutLimitTest, AnyNumberOfDeadPumpsIsExcused) {
+  LockoutFarm farm{1, 40};
+  farm.add_controller(1);
+  farm.run_for(100s);
+  for (std::uint32_t id = 3; id <= 40; ++id) farm.get_pump(id).stop_daemon();
+  farm.run_for(10min);
+  farm.submit_revocation(kStolenController, farm.get_pump(1));
+  farm.run_for(2min);
+  const std::vector<Site> sites = farm.list_sites();
+  client::LockoutWatcher watcher(sites, {});
+  const auto ask_pump = [&](const client::Json& request) {
+    return farm.get_pump(1).execute_request(request);
+  };
+  for (int step = 0; step < 300 && !watcher.poll_final_answer(ask_pump).value(); ++step)
+    farm.run_for(200ms);
+  EXPECT_EQ(client::make_verdict(watcher.poll_answer(ask_pump).value()).answer, "All reachable");
+}
+
 TEST_F(LockoutHistoryTest, InventedDevicesCountOnlyUntilTheirPumpIsReplaced) {
   // Pump 1 learns of them only as missing devices, which have no reporter.
   farm.get_pump(1).stop_daemon();

@@ -284,8 +284,7 @@ class LockoutHistory {
   bool was_pump_in_contact(NodeId pump_id, const std::set<NodeId>& pump_ids, Instant order_time) {
     int connected_seconds = 0;
     for (std::int64_t second = 0; second <= order_time.time_since_epoch() / 1s; ++second) {
-      const std::bitset<32>& reachable_ids =
-          farm_.connections.at(second).at(to_underlying(pump_id));
+      const auto& reachable_ids = farm_.connections.at(second).at(to_underlying(pump_id));
       const bool is_connected = std::ranges::any_of(
           pump_ids, [&](NodeId id) { return reachable_ids.test(to_underlying(id)); });
       connected_seconds = is_connected ? connected_seconds + 1 : 0;

@@ -1,5 +1,7 @@
 #include "pump/statement.h"
 
+#include "pump/silence_limits.h"
+#include "pump/summary_limits.h"
 #include "support/transport/testbed.h"
 
 namespace fieldmesh::test {
@@ -41,6 +43,35 @@ TEST_F(StatementTest, KeepsEveryFieldWithAndWithoutABase) {
     EXPECT_EQ(parse_statement(sign_statement(signer, summary, &base), &base), summary);
     EXPECT_EQ(parse_statement(sign_statement(signer, summary, nullptr), &base), summary);
   }
+}
+
+TEST_F(StatementTest, LargestSummaryOfAFarmWithScatteredIdsFits) {
+  Summary summary = make_summary(base.summary.version);
+  const auto make_id = [](std::size_t index, std::size_t count) {
+    return NodeId{static_cast<std::uint32_t>((index + 1) * (kMaxNodeId / count))};
+  };
+  summary.table_patch = summary.table;
+  summary.table_changes.resize(kMaxInlineChangeBytes);
+  summary.confirmed_subset.value().changes.resize(kMaxInlineChangeBytes);
+  ConfirmationTable& silent_pumps = summary.evidence.value().silent_pumps = {};
+  std::vector<ClockEcho>& members = summary.group_echo.value().members = {};
+  for (std::size_t index = 0; index + 1 < kMaxPumpCount; ++index) {
+    silent_pumps.push_back({make_id(index, kMaxPumpCount), kMaxPumpSilenceTime / 1s});
+    members.push_back({make_id(index, kMaxPumpCount), 0, -1'700'000'000s});
+  }
+  summary.missing_devices = {};
+  summary.challenges.ids = {};
+  summary.echoes = {};
+  for (std::size_t index = 0; index < kMaxMissingIdCount; ++index) {
+    const NodeId id = make_id(index, kMaxMissingIdCount);
+    summary.missing_devices.push_back({id, kMaxNodeId});
+    summary.challenges.ids.push_back(id);
+    if (index < kMaxSingleEchoCount) summary.echoes.push_back({id, 1, -1'700'000'000s});
+  }
+  const ByteVector bytes = sign_summary(signer, summary).bytes;
+  const auto parsed = parse_summary(summary.pump_id, summary.version, bytes);
+  ASSERT_TRUE(parsed);
+  EXPECT_EQ(parsed->summary, summary);
 }
 
 TEST_F(StatementTest, NeedsTheSummaryThatItWasBasedOn) {

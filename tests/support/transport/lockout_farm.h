@@ -252,7 +252,7 @@ class LockoutFarm {
   std::map<NodeId, ModelController> controllers;
   std::vector<Order> orders;
   /// For each second, and each pump by id: the pumps that it could reach.
-  std::vector<std::vector<std::bitset<32>>> connections;
+  std::vector<std::vector<std::bitset<kMaxPumpCount + 1>>> connections;
 
  private:
   bool can_exchange_traffic(const ModelDevice& first, const ModelDevice& second) const {
@@ -326,7 +326,8 @@ class LockoutFarm {
         reachable_ids.at(to_underlying(id)).set(to_underlying(other_id), is_reachable);
         const auto [low_id, high_id] = std::minmax({to_underlying(id), to_underlying(other_id)});
         pump.network.route_costs[other_id] = is_reachable ? high_id - low_id : 0;
-        if (is_reachable) pump.network.other_pump_ids.push_back(other_id);
+        if (is_reachable && !pump.network.other_pump_ids.full())
+          pump.network.other_pump_ids.push_back(other_id);
       }
     }
   }
