@@ -435,12 +435,19 @@ Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   // A pump that has just been cut off may have missed an order.
   const bool needs_contact = lockout.is_final() || lockout.is_pending || has_challenged_;
   bool is_challenge_due = lockout.is_pending;
+  // The window of a long question moves on. A pump whose contact may leave it before the answers
+  // arrive is challenged with the others, or the pumps could take turns for ever.
+  QuestionWindow challenge_window = contact_window;
+  challenge_window.start = std::max(contact_window.start, summaries.uptime - summaries.timeout);
   // Each challenged pump floods a summary, so one straggler must not make all of them answer.
   std::vector<NodeId> challenged_ids;
   for (const PumpSummary& pump : summaries.pumps) {
     const bool is_heard = is_recently_heard(summaries, pump, contact_window);
     const bool is_unconfirmed = judge_pump(summaries, pump, window).has_value();
-    if (!is_unconfirmed && is_heard && pump.has_same_devices) continue;
+    if (!is_unconfirmed && is_heard && pump.has_same_devices) {
+      if (!is_recently_heard(summaries, pump, challenge_window)) challenged_ids.push_back(pump.id);
+      continue;
+    }
     challenged_ids.push_back(pump.id);
     if (!needs_contact || is_unconfirmed) continue;
     lockout.unconfirmed_pumps.push_back({{pump.id}, Reason::kCounting});
@@ -452,7 +459,7 @@ Result<Lockout> LockoutWatcher::poll_answer(const RequestSender& send_request) {
   has_challenged_ = lockout.is_pending;
   if (is_challenge_due)
     FIELDMESH_TRY(
-        fetch_summaries(send_request, {{"challenge_before_ms", contact_window.start.count()},
+        fetch_summaries(send_request, {{"challenge_before_ms", challenge_window.start.count()},
                                        {"challenged_pumps", format_id_list(challenged_ids)}}));
   return lockout;
 }

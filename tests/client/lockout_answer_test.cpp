@@ -220,6 +220,21 @@ TEST_P(LockoutAnswerTest, OverlappingQuestionsDoNotExtendTheChallenge) {
             client::UnconfirmedDevice::Reason::kUnreachable);
 }
 
+TEST_P(LockoutAnswerTest, LongQuestionEndsAlthoughTheContactsOfTwoPumpsExpireInTurn) {
+  // A contact lasts two challenge timeouts of 7 s, and each round takes more than one.
+  constexpr Duration kRoundTime = 9s;
+  create_farm(3);
+  client::LockoutWatcher watcher(sites, {});
+  ASSERT_TRUE(watcher.poll_answer(make_sender()));
+  run_for(40s);  // The heartbeats at 120 s have expired too.
+  get_pump(1).exchange->challenge_pumps(environment.now, std::array{NodeId{3}});
+  run_for(kRoundTime);
+  ASSERT_TRUE(watcher.poll_answer(make_sender()).value().is_pending);
+  run_for(kRoundTime);
+  const client::Lockout lockout = watcher.poll_answer(make_sender()).value();
+  EXPECT_TRUE(lockout.is_final()) << client::encode_lockout(lockout);
+}
+
 TEST_P(LockoutAnswerTest, PumpOutOfServiceIsWaitedForWhileItIsInContact) {
   create_farm(2);
   for (Site& site : sites) site.is_out_of_service = site.id == NodeId{2} || site.id == NodeId{20};
