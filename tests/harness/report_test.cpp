@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "harness/charge_sampler.h"
 #include "harness/radio_sampler.h"
 #include "harness/scripted_run.h"
 #include "host/file.h"
@@ -288,10 +289,16 @@ TEST(Report, BatteryLifeIsUnknownWithoutASteadyState) {
 
 TEST(Report, NamesAPumpWhoseNeighborsCannotShareItsLoad) {
   // Three controllers send 30 readings per second through node 2, which takes 0.72 mA.
-  ScriptedRun run(make_line_scenario("[traffic]\nreading_interval_s = 0.1"));
-  run.get_measurements().usage.assign(5, {20});
+  // The idle current is 0.1 mA, and the rotation raises the mean to 0.42 mA.
+  ScriptedRun run(make_line_scenario("[traffic]\nreading_interval_s = 0.1\n" +
+                                     format_event(31, "rotate", "via = [1]")));
+  run.adopt_key(32, {1, 2, 3, 4, 5}, 1);
+  const double segment_s = to_seconds(get_segment_duration(run.get_run().get_scenario()));
+  NodeUsage usage{84, {}, std::vector(static_cast<std::size_t>(200 / segment_s), 0.1 * segment_s)};
+  usage.segment_charges.at(static_cast<std::size_t>(32 / segment_s)) += 64;
+  run.get_measurements().usage.assign(5, usage);
   EXPECT_THAT(run.finish_run().summary,
-              HasSubstr("pump 1 has 1 neighbours; to last five years it needs 3"));
+              HasSubstr("pump 1 has 1 neighbours; to last five years it needs 3,"));
 }
 
 TEST(Report, GroupsCurrentsByHopCountFromThief) {

@@ -29,7 +29,7 @@ export function renderCheckLists({ violations, violation_counts, exemptions }, m
 /** @type {(rotations: ReportRotation[], map: MapPanel) => void} */
 export function renderRotationList(rotations, map) {
   appendTable(getElement("rotations", HTMLElement),
-    ["Event", "Adopted", "Median", "Last", "Floor", "Hops", "Old key refused",
+    ["Event", "Adopted", "Median", "Last", "Hop by hop", "Hops", "Old key refused",
       "Frames per node", "99% of readings within"],
     rotations.map((rotation, index) => ({
       cells: [

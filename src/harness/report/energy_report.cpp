@@ -184,6 +184,13 @@ Json describe_energy(const Evidence& evidence, std::span<const NodeUsage> usage)
   const Json near_thief_currents = describe_currents_near_thieves(evidence, currents);
   std::erase_if(currents, [](double current) { return std::isnan(current); });
   const Json distribution = summarize_distribution(std::move(currents));
+  // One rotation in a short run costs several times the idle current. Without a steady state, 0
+  // still gives a lower bound of the neighbours.
+  std::vector<double> steady_means;
+  for (const CurrentRange& range : steady_currents) {
+    if (!std::isnan(range.get_mean())) steady_means.push_back(range.get_mean());
+  }
+  const double idle_current_ma = summarize_distribution(std::move(steady_means)).at("p50");
   return {{"mean_current_ma", distribution},
           {"near_thief_current_ma", near_thief_currents},
           {"battery_capacity_mah", kBatteryCapacityMah},
@@ -191,7 +198,7 @@ Json describe_energy(const Evidence& evidence, std::span<const NodeUsage> usage)
           {"under_five_years_count", steady_s > 0 ? Json(sites.size()) : Json()},
           {"under_five_years", sites},
           {"pumps_with_few_neighbors",
-           describe_pumps_with_few_neighbors(evidence.run, distribution.at("p50"))}};
+           describe_pumps_with_few_neighbors(evidence.run, idle_current_ma)}};
 }
 
 Json describe_flash_wear(const Evidence& evidence, std::span<const NodeUsage> usage) {
