@@ -198,6 +198,15 @@ TRAFFIC_CASES = [
         scenario_name="long_pump_outage",
         overrides=(("disk", "empty"),),
     ),
+    Case(
+        "blackout_48_pumps",
+        (
+            figures.BACKLOG_CLEARED.with_target(120),
+            figures.RESTART_LOCKOUT.with_target(120),
+            figures.FRAME_RATE_RATIO.with_target(1.5),
+        ),
+        max_seed_count=3,
+    ),
     *(
         Case(name, (figures.LAST_ARRIVAL, figures.FLOW_RESTORED, figures.COMMAND_LATENCY))
         for name in ("pump_replaced", "pump_lent")

@@ -11,6 +11,7 @@ Report = dict[str, Any]
 THROUGHPUT_WINDOW_S = 30
 ADOPTION_CHECKS = {"adoption_deadline", "key_agreement"}
 DELIVERY_CHECKS = {"traffic_flows", "eventual_delivery"}
+RECOVERY_CHECKS = {"lockout_deadline", "frame_rate"}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -90,6 +91,15 @@ def get_heal_adoption_s(report: Report) -> float:
     return max(collect_values(heals, ["adoption_s", "max"]))
 
 
+def get_restart_lockout_s(report: Report) -> float:
+    """From the last restart until every pump has its answer for the first order."""
+    rotation = report["rotations"][0]
+    restart_s = max(
+        recovery["at_s"] for recovery in report["recoveries"] if recovery["action"] == "restart"
+    )
+    return float(rotation["at_s"] + rotation["lockout_s"] - restart_s)
+
+
 def compute_ms_per_hop(report: Report) -> float:
     rotation = report["rotations"][0]
     return float(1000 * rotation["adoption_s"]["max"] / rotation["max_hop_count"])
@@ -119,8 +129,9 @@ def define_failure_count(label: str, select_checks: Callable[[set[str]], set[str
 VIOLATIONS = Figure("Violations", lambda report: sum(report["violation_counts"].values()), target=0)
 ADOPTION = define_maximum("Last adoption (s)", "rotations.adoption_s.max")
 LOCKOUT = define_maximum("Lockout answer at every pump (s)", "rotations.lockout_s")
+RESTART_LOCKOUT = Figure("Lockout answer after the pumps' return (s)", get_restart_lockout_s)
 HEAL_ADOPTION = Figure("One key after the heal (s)", get_heal_adoption_s)
-FLOOR = define_maximum("Store-and-forward floor (s)", "rotations.floor_s")
+FLOOR = define_maximum("Time if each hop verified before it relayed (s)", "rotations.floor_s")
 HOP_COUNT = define_maximum("Hops", "rotations.max_hop_count")
 TIME_PER_HOP = Figure("Last adoption per hop (ms)", compute_ms_per_hop)
 FRAMES_PER_NODE = define_maximum("Rotation frames per node", "rotations.frames_per_node")
@@ -168,6 +179,9 @@ LAST_ARRIVAL = define_maximum(
     "Last controller's first reading at its new pump (s)", "recoveries.first_reading_s.max"
 )
 BACKLOG_CLEARED = define_maximum("Backlog cleared (s)", "recoveries.backlog_cleared_s")
+FRAME_RATE_RATIO = define_maximum(
+    "Frame rate after 5 minutes, relative to the undisturbed one", "final_frame_rate.ratio"
+)
 MEDIAN_CURRENT = define_maximum("Current, median controller (mA)", "energy.mean_current_ma.p50")
 P99_CURRENT = define_maximum("Current, p99 controller (mA)", "energy.mean_current_ma.p99")
 MAX_CURRENT = define_maximum("Current, busiest relay (mA)", "energy.mean_current_ma.max")
@@ -214,7 +228,10 @@ CAMPAIGN_FIGURES = (
     Figure("Scenarios (total)", lambda report: report["scenario_count"], is_total=True),
     define_failure_count(
         "With a safety violation, a routing loop or a crash (total)",
-        lambda checks: checks - ADOPTION_CHECKS - DELIVERY_CHECKS,
+        lambda checks: checks - ADOPTION_CHECKS - DELIVERY_CHECKS - RECOVERY_CHECKS,
+    ).with_target(0),
+    define_failure_count(
+        "With a late lockout answer or a lasting storm (total)", RECOVERY_CHECKS.intersection
     ).with_target(0),
     define_failure_count(
         "With a missed adoption (total)", ADOPTION_CHECKS.intersection
