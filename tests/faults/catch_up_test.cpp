@@ -66,12 +66,10 @@ TEST_P(CatchUpHeavyTest, OrderLogCompactsUnderTraffic) {
   EXPECT_GT(wear.order_byte_count, kOrderRegion.page_count * kFlashPageBytes);
 }
 
-/// Returns true if the controller has rejected an order because its log was full.
-bool run_compaction_of_full_log(PowerMode power_mode, std::uint64_t seed) {
+TEST_P(CatchUpHeavyTest, FullOrderLogFetchesCompactingOrder) {
   constexpr NodeId kController{2};
   constexpr std::uint32_t kOrderCount = kMaxStoredOrderCount;
-  FaultScenario scenario(power_mode, 2, 1);
-  scenario.seed = seed;
+  FaultScenario scenario(GetParam(), 2, 1);
   FaultMesh mesh(scenario);
   // An authority without its ledger, as from a backup, never compacts by itself.
   const auto submit_revocation = [&](const NodeIds& ids) {
@@ -84,19 +82,20 @@ bool run_compaction_of_full_log(PowerMode power_mode, std::uint64_t seed) {
   mesh.simulation.run_until(60s);
   mesh.expect_common_key(kOrderCount);
 
+  // The controller gets no chunk of the compacting order until its full log has rejected the other.
+  const auto has_rejected_order = [&] {
+    return mesh.get_drop_count(kController, DropReason::kBadOrder) > 0;
+  };
+  mesh.simulation.set_drop_predicate([&](NodeId /*receiver*/, const Frame& frame) {
+    const FrameType type = frame.header.type;
+    return (type == FrameType::kOrderChunk || type == FrameType::kOrderBroadcast) &&
+           frame.body.size() > kMaxOrderHeadBytes && !has_rejected_order();
+  });
   submit_revocation(ids);
   submit_revocation({NodeId{9000}});
   mesh.simulation.run_until(90s);
   mesh.expect_common_key(kOrderCount + 1);
-  return mesh.get_drop_count(kController, DropReason::kBadOrder) > 0;
-}
-
-TEST_P(CatchUpHeavyTest, FullOrderLogFetchesCompactingOrder) {
-  // A controller that gets the compacting order first rejects nothing, so one seed may not suffice.
-  bool has_rejected_order = false;
-  for (std::uint64_t seed = 1; seed <= 4 && !has_rejected_order; ++seed)
-    has_rejected_order = run_compaction_of_full_log(GetParam(), seed);
-  EXPECT_TRUE(has_rejected_order);
+  EXPECT_TRUE(has_rejected_order());
 }
 
 TEST_P(CatchUpHeavyTest, EmptyDisksFetchALongHistoryAndTheThiefStaysOut) {

@@ -12,6 +12,9 @@ constexpr Duration kRepairLimit = 60s;
 /// After a cold start, a heal, an outage or a move, for streams to reopen and backlogs to clear.
 constexpr Duration kRecoveryLimit = 120s;
 
+/// A node's frames disturb the others within this distance.
+constexpr std::uint64_t kInterferenceHopCount = 3;
+
 /// The share of a channel that the last hop to a pump can take, given the relaying around it.
 constexpr double kAlwaysOnChannelShare = 0.25;
 constexpr double kLowPowerChannelShare = 0.125;
@@ -43,6 +46,12 @@ Duration get_allowance(const Phase& phase) {
   if (phase.step == nullptr || phase.step->action == Action::kHeal) return kRecoveryLimit;
   if (phase.step->has_order()) return {};
   return phase.step->is_implicit ? kLatencyLimit : kRepairLimit;
+}
+
+/// True if routes may be far from the shortest paths after `step`.
+bool distorts_routes(const Step& step) {
+  return step.action == Action::kBlockLinks || step.action == Action::kSetLoss ||
+         step.action == Action::kInterfere || !step.attacks.empty();
 }
 
 /// Returns twice the time in which the spare capacity carries the backlog of `outage`.
@@ -80,6 +89,8 @@ DeliveryDeadlines::DeliveryDeadlines(const Evidence& evidence)
   for (const Phase& phase : evidence.truth.get_phases()) {
     if (phase.step != nullptr && !phase.step->pumps.empty()) assignment = phase.step;
     table_hold_times_.push_back(find_table_hold_times(evidence, phase, assignment));
+    if (phase.step != nullptr && distorts_routes(*phase.step))
+      first_irregular_index_ = std::min(first_irregular_index_, reassigned_pumps_.size());
     reassigned_pumps_.emplace_back();
     if (phase.step != nullptr)
       reassigned_pumps_.back() = evidence.truth.list_reassigned_pumps(*phase.step);
@@ -119,13 +130,53 @@ ScenarioTime DeliveryDeadlines::get_deadline(const MessageRecord& message) const
   return std::min(deadline, find_failover_deadline(evidence_, message, can_take_load));
 }
 
+ScenarioTime DeliveryDeadlines::get_overload_deadline(const MessageRecord& message) const {
+  // Messages are not served in order, so each may wait until all backlogs have cleared.
+  MessageRecord last = message;
+  const Duration duration = evidence_.run.get_scenario().duration;
+  last.send_time =
+      std::max({message.send_time, duration, evidence_.truth.get_phases().back().start});
+  const ScenarioTime deadline = get_owner_deadline(last);
+  if (deadline == kMaxTime) return kMaxTime;
+  return deadline + from_seconds(2 * loads_.at(message.get_pump()) * to_seconds(duration));
+}
+
+bool DeliveryDeadlines::is_affected(std::size_t phase_index, const MessageRecord& message) const {
+  const std::vector<Phase>& phases = evidence_.truth.get_phases();
+  const Field& field = evidence_.field;
+  const Step* step = phases[phase_index].step;
+  if (step == nullptr || step->nodes.empty() || step->is_implicit ||
+      phase_index >= first_irregular_index_ ||
+      std::ranges::any_of(step->nodes, std::bind_front(&Field::is_pump, &field)))
+    return true;
+  const auto count_hops_from = [&](NodeIndex source, NodeIndex node) {
+    const auto [entry, is_new] = hop_counts_.try_emplace({phase_index, source});
+    const auto is_open = [&](NodeIndex first, NodeIndex second) {
+      return phases[phase_index - 1].are_connected(first, second) ||
+             phases[phase_index].are_connected(first, second);
+    };
+    if (is_new)
+      entry->second =
+          count_hops(field, is_open, source == kUnreached ? step->nodes : std::vector{source});
+    return std::uint64_t{entry->second[node]};
+  };
+  const NodeIndex pump = message.get_pump();
+  const std::uint64_t direct_count = count_hops_from(pump, message.get_controller());
+  // Every path to the pump shares the air around it.
+  const std::uint64_t pump_count = count_hops_from(kUnreached, pump);
+  return direct_count == kUnreached || pump_count <= kInterferenceHopCount ||
+         count_hops_from(kUnreached, message.get_controller()) + pump_count <=
+             direct_count * 3 / 2 + 2 * kInterferenceHopCount;
+}
+
 ScenarioTime DeliveryDeadlines::get_owner_deadline(const MessageRecord& message) const {
   const std::vector<Phase>& phases = evidence_.truth.get_phases();
   ScenarioTime deadline = get_base_deadline(message);
   ScenarioTime outage_start = kMaxTime;
   for (std::size_t index = 0; index < phases.size() && phases[index].start <= deadline; ++index) {
     const Phase& phase = phases[index];
-    deadline = std::max(deadline, phase.start + get_allowance(phase));
+    const ScenarioTime extended_deadline = phase.start + get_allowance(phase);
+    if (extended_deadline > deadline && is_affected(index, message)) deadline = extended_deadline;
     if (reassigned_pumps_[index].contains(message.get_pump()))
       deadline = std::max(deadline, phase.start + kRecoveryLimit);
 

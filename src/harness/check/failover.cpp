@@ -3,7 +3,6 @@
 namespace fieldmesh::harness {
 namespace {
 
-constexpr Duration kFailoverLimit = 120s;
 /// After a cold start, a heal or a fault, a standby first needs a route.
 constexpr Duration kStandbyRouteLimit = 60s;
 
@@ -45,13 +44,16 @@ bool has_connected_standby(const Evidence& evidence, NodeIndex controller) {
 ScenarioTime find_failover_deadline(const Evidence& evidence, const MessageRecord& reading,
                                     const std::function<bool(NodeIndex)>& can_take_load) {
   const NodeIndex controller = reading.source;
-  const std::vector<NodeIndex> standbys = list_standby_nodes(evidence, controller);
-  const auto is_unreliable = [&](NodeIndex standby) {
-    return evidence.truth.is_ever_stolen(standby) || !can_take_load(standby) ||
-           is_pump_reassigned(evidence, standby, kMaxTime, [](NodeIndex) { return true; });
+  std::vector<NodeIndex> standbys = list_standby_nodes(evidence, controller);
+  // A stolen standby may take readings and withhold them, and a move changes the standbys.
+  const auto is_uncertain = [&, all_standbys = standbys](ScenarioTime time) {
+    return !evidence.truth.list_former_pumps(controller, ScenarioTime::min(), time).empty() ||
+           std::ranges::any_of(all_standbys, [&](NodeIndex standby) {
+             return !evidence.truth.is_honest(standby, time) ||
+                    is_pump_reassigned(evidence, standby, time, [](NodeIndex) { return true; });
+           });
   };
-  if (evidence.truth.is_ever_moved(controller) || std::ranges::any_of(standbys, is_unreliable))
-    return kMaxTime;
+  std::erase_if(standbys, std::not_fn(can_take_load));
 
   ScenarioTime deadline = kMaxTime;
   std::vector<NodeIndex> previous_standbys;
@@ -75,7 +77,7 @@ ScenarioTime find_failover_deadline(const Evidence& evidence, const MessageRecor
       deadline = std::max(deadline, phase.start + kStandbyRouteLimit);
     }
   }
-  return deadline;
+  return deadline == kMaxTime || is_uncertain(deadline) ? kMaxTime : deadline;
 }
 
 }  // namespace fieldmesh::harness

@@ -7,6 +7,8 @@
 
 namespace fieldmesh::harness {
 
+inline constexpr Duration kFailoverLimit = 120s;
+
 /// True if `pump` is a standby in the identity of `controller`, or an order signed by `time` has
 /// moved such a standby's controllers to it.
 bool has_had_standby(const Evidence& evidence, NodeIndex controller, NodeIndex pump,

@@ -4,13 +4,16 @@
 #include <map>
 
 #include "harness/check/topology.h"
-#include "pump/quarantine.h"
 
 namespace fieldmesh::harness {
 namespace {
 
+/// This many controllers confirm a restarted pump, whoever their own pump is (docs/lockout.md).
+constexpr std::size_t kWitnessQuorum = 8;
 /// A restarted pump that is connected to its witnesses for this long must have heard them.
-constexpr Duration kConfirmationTime = 60s;
+constexpr Duration kConfirmationTime = 20s;
+/// The same for one that has lost its disk, and may first have to adopt their key.
+constexpr Duration kLostDiskConfirmationTime = 60s;
 
 Phase make_phase(const Field& field, const Topology& topology, ScenarioTime start,
                  const Step* step) {
@@ -35,7 +38,8 @@ GroundTruth::GroundTruth(const ScenarioRun& run)
       steal_times_(run.get_field().get_node_count(), kMaxTime),
       disk_loss_times_(run.get_field().get_node_count()) {
   const Field& field = run.get_field();
-  Topology topology(field, run.get_scenario().loss);
+  Topology topology(field, run.get_scenario());
+  UnconfirmedPumps unconfirmed;
   phases_.push_back(make_phase(field, topology, run.get_scenario().get_start_time(), nullptr));
   for (const Step& step : run.get_steps()) {
     if (!step.pumps.empty()) assignments_.push_back(&step);
@@ -47,45 +51,52 @@ GroundTruth::GroundTruth(const ScenarioRun& run)
     topology.apply_step(step);
     phases_.back().end = step.time;
     phases_.push_back(make_phase(field, topology, step.time, &step));
+    find_waiting_pumps(phases_.back(), topology, unconfirmed);
   }
-  find_waiting_pumps();
 }
 
-bool GroundTruth::has_controller_quorum(const Phase& phase, NodeIndex pump) const {
-  std::size_t controller_count = 0;
-  std::size_t connected_count = 0;
+bool GroundTruth::has_controller_quorum(const Phase& phase, const Topology& topology,
+                                        NodeIndex pump) const {
+  const auto is_own = [&](NodeIndex node) { return get_pump(node, phase.start) == pump; };
+  std::size_t own_count = 0;
+  std::size_t witness_count = 0;
   for (NodeIndex node = 0; node < field_.get_node_count(); ++node) {
-    if (field_.is_pump(node) || !is_honest(node, phase.start) ||
-        get_pump(node, phase.start) != pump)
-      continue;
-    ++controller_count;
-    if (phase.are_connected(node, pump)) ++connected_count;
+    if (field_.is_pump(node) || !is_honest(node, phase.start) || !is_own(node)) continue;
+    ++own_count;
+    if (phase.are_connected(node, pump)) ++witness_count;
   }
-  return connected_count >= std::min(Quarantine::kWitnessQuorum, controller_count / 2 + 1);
+  if (witness_count > own_count / 2) return true;
+  // Another pump's controller talks to this one only as its neighbour.
+  const LinkFilter is_open = topology.get_link_filter();
+  witness_count += std::ranges::count_if(field_.get_neighbors(pump), [&](NodeIndex node) {
+    return !field_.is_pump(node) && !is_own(node) && is_open(pump, node);
+  });
+  return witness_count >= kWitnessQuorum;
 }
 
-void GroundTruth::find_waiting_pumps() {
-  std::vector<NodeIndex> pumps;
-  for (NodeIndex node = 0; node < field_.get_node_count(); ++node) {
-    if (field_.is_pump(node)) pumps.push_back(node);
+void GroundTruth::find_waiting_pumps(Phase& phase, const Topology& topology,
+                                     UnconfirmedPumps& unconfirmed) const {
+  std::erase_if(unconfirmed, [&](const auto& entry) {
+    const auto [connected_at, has_lost_disk] = entry.second;
+    return connected_at <=
+           phase.start - (has_lost_disk ? kLostDiskConfirmationTime : kConfirmationTime);
+  });
+  for (const NodeIndex pump : field_.get_pumps()) {
+    if (!phase.restarts_node(pump)) continue;
+    unconfirmed[pump].connected_at = kMaxTime;
+    unconfirmed[pump].has_lost_disk |= phase.step->loses_disk();
   }
-  // By restarted pump, since when it has been connected to its witnesses.
-  std::map<NodeIndex, ScenarioTime> unconfirmed;
-  for (Phase& phase : phases_) {
-    std::erase_if(unconfirmed, [&](const auto& entry) {
-      return entry.second <= phase.start - kConfirmationTime;
-    });
-    for (const NodeIndex pump : pumps) {
-      if (phase.restarts_node(pump)) unconfirmed[pump] = kMaxTime;
-    }
-    for (auto& [pump, connected_at] : unconfirmed) {
-      const bool has_witness = std::ranges::any_of(pumps, [&, own = pump](NodeIndex other) {
-        return phase.are_connected(own, other) &&
-               (!unconfirmed.contains(other) || has_controller_quorum(phase, other));
-      });
-      connected_at = has_witness ? std::min(connected_at, phase.start) : kMaxTime;
-      if (!has_witness) phase.waiting_pumps.insert(pump);
-    }
+  if (unconfirmed.empty()) return;
+  std::set<Component> confirmed_components;
+  for (const NodeIndex pump : field_.get_pumps()) {
+    if (phase.is_active(pump) &&
+        (!unconfirmed.contains(pump) || has_controller_quorum(phase, topology, pump)))
+      confirmed_components.insert(phase.components[pump]);
+  }
+  for (auto& [pump, state] : unconfirmed) {
+    const bool has_witness = confirmed_components.contains(phase.components[pump]);
+    state.connected_at = has_witness ? std::min(state.connected_at, phase.start) : kMaxTime;
+    if (!has_witness) phase.waiting_pumps.insert(pump);
   }
 }
 

@@ -2,11 +2,15 @@
 // alone, never from what the protocol achieved.
 #pragma once
 
+#include <map>
 #include <set>
+
 #include "harness/graph.h"
 #include "harness/scenario_run.h"
 
 namespace fieldmesh::harness {
+
+class Topology;
 
 /// Names a set of active nodes that usable links join, by its lowest node index.
 using Component = NodeIndex;
@@ -71,10 +75,19 @@ class GroundTruth {
   bool has_successor(NodeIndex pump) const;
 
  private:
-  /// True if 8 of the honest controllers of `pump`, or a majority, are connected to it.
-  bool has_controller_quorum(const Phase& phase, NodeIndex pump) const;
-  /// Sets Phase::waiting_pumps.
-  void find_waiting_pumps();
+  struct UnconfirmedPump {
+    /// Since when it has been connected to its witnesses.
+    ScenarioTime connected_at = kMaxTime;
+    bool has_lost_disk = false;
+  };
+  using UnconfirmedPumps = std::map<NodeIndex, UnconfirmedPump>;
+
+  /// True if a majority of the honest controllers of `pump` are connected to it, or 8 of those and
+  /// of its neighbours.
+  bool has_controller_quorum(const Phase& phase, const Topology& topology, NodeIndex pump) const;
+  /// Sets Phase::waiting_pumps, and advances `unconfirmed` to that phase.
+  void find_waiting_pumps(Phase& phase, const Topology& topology,
+                          UnconfirmedPumps& unconfirmed) const;
 
   const Field& field_;
   std::vector<const Step*> assignments_;

@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kMinRetainedMessageCount = 1150;
 /// A backfill starts this soon after the last fault, and then stores a reading at least as often.
 constexpr Duration kBackfillTimeout = 180s;
+/// The longest mean interval of the readings that all refills bring to one pump.
+constexpr Duration kMaxRefillInterval = 2s;
 /// From the offer of a message until it is durable, with a page erase.
 constexpr Duration kMaxWriteTime = 200ms;
 
@@ -210,14 +212,18 @@ bool is_loss_explained(const Evidence& evidence, const MessageRecord& message, S
            (message.has_failed() && evidence.may_see_move(message, time))));
 }
 
-/// Returns, for each controller, when a pump last stored one of its readings again.
+/// Returns, for each controller, how far its refill has earned the renewal of kBackfillTimeout: to
+/// the time of its last reading, unless the refills of that pump have been too slow.
 std::vector<ScenarioTime> find_last_refill_times(const Evidence& evidence) {
   std::vector<ScenarioTime> times(evidence.field.get_node_count(), ScenarioTime::min());
+  const ScenarioTime start = std::max<ScenarioTime>(evidence.truth.get_phases().back().start, 0s);
+  std::map<NodeIndex, int> counts;  // By pump.
   for (const HistoryEvent& event : evidence.events) {
     if (event.type != EventType::kDeliver || event.value >= evidence.messages.size()) continue;
     const MessageRecord& message = evidence.messages[event.value];
-    if (event.is_unordered || message.delivery_time < event.time)
-      times[message.get_controller()] = event.time;
+    if (!event.is_unordered && message.delivery_time >= event.time) continue;
+    const ScenarioTime limit = start + kBackfillTimeout + ++counts[event.node] * kMaxRefillInterval;
+    times[message.get_controller()] = std::min(event.time, limit);
   }
   return times;
 }

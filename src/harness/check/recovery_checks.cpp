@@ -1,6 +1,7 @@
 #include "harness/check/recovery_checks.h"
 
 #include "harness/check/delivery_deadlines.h"
+#include "harness/check/failover.h"
 #include "harness/lockout_timing.h"
 
 namespace fieldmesh::harness {
@@ -27,16 +28,23 @@ ScenarioTime find_answerable_time(const Evidence& evidence, const Phase& phase) 
   }
   std::set<Component> components;
   bool has_controller = false;
+  bool needs_failover = false;
+  const auto is_revoked = [&](NodeId id) { return revoked_ids.contains(id); };
   for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
-    if (revoked_ids.contains(evidence.field.get_id(node))) continue;
+    if (is_revoked(evidence.field.get_id(node))) continue;
     components.insert(phase.components[node]);
-    has_controller |= !evidence.field.is_pump(node);
+    if (evidence.field.is_pump(node)) continue;
+    has_controller = true;
+    // The controller of a revoked pump can confirm only to a standby.
+    if (!is_revoked(evidence.field.get_id(evidence.truth.get_pump(node, phase.start)))) continue;
+    if (std::ranges::all_of(evidence.run.get_standbys(node), is_revoked)) return kMaxTime;
+    needs_failover = true;
   }
   if (!has_controller || components.size() != 1 || components.contains(kInactive)) return kMaxTime;
   ScenarioTime time = phase.start;
   for (const SignedOrder* order : orders)
     time = std::max(time, evidence.find_hold_times(phase, *order)[*components.begin()]);
-  return time;
+  return needs_failover && time != kMaxTime ? time + kFailoverLimit : time;
 }
 
 /// The query that `step` has started at a pump has no answer by `deadline`.

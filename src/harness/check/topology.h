@@ -10,12 +10,13 @@ namespace fieldmesh::harness {
 
 /// A link with at least this much bursty loss counts as cut.
 inline constexpr double kCutLinkLoss = 0.95;
-/// So does a link whose end has interference on more adjacent channels than this.
+/// Interference counts only if it hits that share of the full frames on more adjacent channels than
+/// this. It then cuts the links that it makes unusable, and all those of a node that senses it.
 inline constexpr std::size_t kMaxInterferedChannelCount = 4;
 
 class Topology {
  public:
-  Topology(const Field& field, double loss);
+  Topology(const Field& field, const Scenario& scenario);
 
   void apply_step(const Step& step);
   const NodeCondition& get_condition(NodeIndex node) const { return nodes_[node].condition; }
@@ -30,13 +31,16 @@ class Topology {
     /// A link has the loss of the end that was set last.
     std::uint32_t loss_version = 0;
     double loss = 0;
-    bool is_jammed = false;
+    /// The level of the interference that counts.
+    std::optional<float> interference_db;
   };
 
-  bool is_jammed(NodeIndex node) const;
+  std::optional<float> find_interference_db(NodeIndex node) const;
+  bool is_jammed(NodeIndex sender, NodeIndex receiver) const;
   bool is_link_open(NodeIndex first, NodeIndex second) const;
 
   radio::LinkTable links_;
+  Duration frame_time_;
   std::vector<Node> nodes_;
   std::set<DirectedLink> blocked_links_;
   std::vector<radio::Interference> interferences_;

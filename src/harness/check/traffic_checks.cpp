@@ -9,8 +9,10 @@
 namespace fieldmesh::harness {
 namespace {
 
-/// An overloaded pump whose traffic gets no acknowledgement for this long has stalled.
+/// An overloaded pump has stalled if its acknowledgements in this time are fewer than both its
+/// backlog and this share of its capacity.
 constexpr Duration kStallTimeout = 60s;
+constexpr double kMinCapacityShare = 0.1;
 /// A refusal has the time of its request, and a busy node may meet a fault before it answers.
 constexpr Duration kMaxAnswerDelay = 1s;
 
@@ -92,6 +94,27 @@ bool is_refusal_permitted(const Evidence& evidence, const DeliveryDeadlines& dea
          time <= deadlines.get_deadline(*oldest_pending);
 }
 
+/// Returns the overloaded pumps that have not stalled at the end of the run.
+std::set<NodeIndex> find_draining_pumps(const Evidence& evidence,
+                                        const DeliveryDeadlines& deadlines) {
+  std::map<NodeIndex, double> acknowledged_counts;
+  std::map<NodeIndex, double> backlog_sizes;
+  for (const MessageRecord& message : evidence.messages) {
+    if (message.is_acknowledged() && message.ack_time > evidence.end_time - kStallTimeout)
+      ++acknowledged_counts[message.get_pump()];
+    if (is_pending(message) && is_outstanding(evidence, message))
+      ++backlog_sizes[message.get_pump()];
+  }
+  const double min_count =
+      kMinCapacityShare * deadlines.get_capacity_per_s() * to_seconds(kStallTimeout);
+  std::set<NodeIndex> pumps;
+  for (const auto& [pump, count] : acknowledged_counts) {
+    if (deadlines.is_overloaded(pump) && count >= std::min(min_count, backlog_sizes[pump]))
+      pumps.insert(pump);
+  }
+  return pumps;
+}
+
 }  // namespace
 
 void check_traffic_flows(const Evidence& evidence, ViolationList& violations) {
@@ -103,14 +126,16 @@ void check_traffic_flows(const Evidence& evidence, ViolationList& violations) {
     if (!is_refused && !(message.is_accepted() && message.is_delivered())) continue;
     const ScenarioTime base_deadline = deadlines.get_base_deadline(message);
     if (!is_refused && message.delivery_time <= base_deadline) continue;
-    if (deadlines.is_overloaded(message.get_pump())) {
+    const bool is_overloaded = deadlines.is_overloaded(message.get_pump());
+    const ScenarioTime deadline =
+        is_overloaded ? deadlines.get_overload_deadline(message) : deadlines.get_deadline(message);
+    if (is_overloaded && (is_refused || message.delivery_time <= deadline)) {
       violations.count_exemption(
           "traffic_flows",
           "messages late or refused while " + deadlines.describe_overload(message.get_pump()));
       continue;
     }
 
-    const ScenarioTime deadline = deadlines.get_deadline(message);
     const NodeId source = evidence.field.get_id(message.source);
     const NodeId destination = evidence.field.get_id(message.destination);
     if (is_refused && !is_refusal_permitted(evidence, deadlines, message,
@@ -133,12 +158,7 @@ void check_traffic_flows(const Evidence& evidence, ViolationList& violations) {
 
 void check_eventual_delivery(const Evidence& evidence, ViolationList& violations) {
   const DeliveryDeadlines deadlines(evidence);
-  std::vector<bool> is_draining(evidence.field.get_node_count());
-  for (const MessageRecord& message : evidence.messages) {
-    if (message.is_acknowledged() && message.ack_time > evidence.end_time - kStallTimeout) {
-      is_draining[message.get_pump()] = deadlines.is_overloaded(message.get_pump());
-    }
-  }
+  const std::set<NodeIndex> draining_pumps = find_draining_pumps(evidence, deadlines);
   for (const MessageRecord& message : evidence.messages) {
     if (!is_pending(message) || has_stolen_end(evidence, message)) continue;
     const auto exempt_message = [&](const std::string& reason) {
@@ -148,7 +168,8 @@ void check_eventual_delivery(const Evidence& evidence, ViolationList& violations
       exempt_message("because their sender lost its disk");
     } else if (!is_outstanding(evidence, message) && deadlines.get_deadline(message) == kMaxTime) {
       exempt_message("because their ends are not connected");
-    } else if (is_draining[message.get_pump()]) {
+    } else if (draining_pumps.contains(message.get_pump()) &&
+               deadlines.get_overload_deadline(message) > evidence.end_time) {
       exempt_message("while " + deadlines.describe_overload(message.get_pump()));
     } else if (deadlines.get_deadline(message) > evidence.end_time) {
       exempt_message("because the run ended before their deadline");

@@ -203,7 +203,7 @@ class RotationTracer {
   }
 
   std::uint32_t find_max_hop_count(const std::vector<NodeRotation>& nodes) const {
-    Topology topology(evidence_.field, evidence_.run.get_scenario().loss);
+    Topology topology(evidence_.field, evidence_.run.get_scenario());
     for (const Phase* phase = evidence_.truth.get_phases().data() + 1; phase <= &phase_; ++phase) {
       topology.apply_step(*phase->step);
     }

@@ -43,7 +43,7 @@ Scenario make_undisturbed_scenario(const ScenarioRun& run, bool has_traffic) {
   scenario.duration = kUndisturbedDuration;
   scenario.drain = 0s;
   if (!has_traffic) scenario.traffic = {.reading_interval = 0s, .commands_per_s = 0};
-  Topology topology(field, scenario.loss);
+  Topology topology(field, scenario);
   for (const Step& step : run.get_steps()) topology.apply_step(step);
   const auto select_nodes = [&](auto is_selected) {
     std::vector<NodeId> ids;

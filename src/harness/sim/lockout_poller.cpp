@@ -22,10 +22,14 @@ client::Json list_pump_revocations(const PumpNode& pump) {
 }
 
 /// The cost of a poll grows with the square of the pump count. On a field of few controllers for
-/// each pump, it would exceed that of the nodes.
-int compute_interval_factor(const Field& field) {
+/// each pump, it would exceed that of the nodes, so such a field is polled less often.
+Duration compute_poll_interval(const Field& field, Duration query_age) {
   const std::size_t pump_count = field.get_pumps().size();
-  return std::clamp(static_cast<int>(pump_count * pump_count / field.get_node_count()), 1, 8);
+  const int factor =
+      std::clamp(static_cast<int>(pump_count * pump_count / field.get_node_count()), 1, 8);
+  const Duration interval = get_lockout_poll_interval(query_age);
+  // A longer interval would add to the time of each challenge.
+  return std::max(interval, std::min<Duration>(factor * interval, 1s));
 }
 
 }  // namespace
@@ -70,10 +74,9 @@ void LockoutPoller::poll_pumps(ScenarioTime now) {
     if (std::exchange(query.needs_handler, false)) nodes_[query.pump]->post_call([](Node&) {});
   }
   std::erase_if(queries_, [](const Query& query) { return query.is_answered; });
-  next_time_ = queries_.empty()
-                   ? kMaxTime
-                   : now + compute_interval_factor(run_.get_field()) *
-                               get_lockout_poll_interval(now - queries_.back().step->time);
+  next_time_ = queries_.empty() ? kMaxTime
+                                : now + compute_poll_interval(run_.get_field(),
+                                                              now - queries_.back().step->time);
 }
 
 }  // namespace fieldmesh::harness

@@ -198,9 +198,8 @@ def test_loop_under_interference_ends_within_30_s(bin_directory: Path, tmp_path:
         assert not run_simulation(bin_directory, "--random", seed)["violations"]
 
 
-@mark_known_issue("a refill beside an overload outlasts the scenario")
 def test_overloaded_field_is_refilled_without_a_loop(bin_directory: Path) -> None:
-    check_violations(run_simulation(bin_directory, "--random", 7019789), "pump_refill")
+    assert not run_simulation(bin_directory, "--random", 7019789)["violations"]
 
 
 @mark_known_issue("short bursts look like congestion, so no sender tries the second channel")

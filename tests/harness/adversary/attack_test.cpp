@@ -66,17 +66,21 @@ TEST(AttackEffectTest, ThiefThatRenumbersFramesRelaysEachPacketOnce) {
     event = [{ at_s = 0, action = "steal", nodes = [3], attacks = ["request_key", "forge_ack"] }])"));
   // They also destroy genuine ones, which repeats some packets. A thief whose packets are never
   // confirmed repeats each of them hundreds of times.
-  std::size_t message_count = 0;
-  std::size_t duplicate_count = 0;
+  std::size_t total_message_count = 0;
+  std::size_t total_duplicate_count = 0;
   for (scenario.seed = 1; scenario.seed <= 16; ++scenario.seed) {
     SimulatedMesh mesh(scenario);
     mesh.simulation.run_until(60s);
+    std::size_t message_count = 0;
     for (std::uint32_t id = 1; id <= 5; ++id)
       message_count += mesh.find_events(EventType::kSend, NodeId{id}).size();
-    duplicate_count +=
+    const std::size_t duplicate_count =
         mesh.simulation.collect_measurements().drop_counts[to_underlying(DropReason::kDuplicate)];
+    EXPECT_LT(duplicate_count, message_count * 3 / 2) << "seed " << scenario.seed;
+    total_message_count += message_count;
+    total_duplicate_count += duplicate_count;
   }
-  EXPECT_LT(duplicate_count, message_count);
+  EXPECT_LT(total_duplicate_count, total_message_count);
 }
 
 TEST(AttackEffectTest, TrafficRecoversFromForgedSearchesAfterTheRevocation) {
