@@ -129,3 +129,17 @@ A check through such a relay succeeds one time in four. So the honest relays bef
 
 More checks would add to their storm in an overloaded cell. A shortened expiry also ends a verdict whose other path appears a moment later, before it can be confirmed. The chosen rule does neither.
 Four seeds of `sinkholes_10` had the same slowest reading with and without it. One seed in ten still has a message later than 30 s.
+
+## Retries that avoid a relay with a missing sample
+
+**Problem.** In `insiders_600`, 14 of 40 seeds have a message later than 30 s, and 3 one later than 60 s. A trace of seed 3 showed a relay that drops only readings, with six neighbours that route through it.
+Each must find two missing samples of its own, 4 s apart at least. Meanwhile each new salt moves the origin's samples to another of them, and the honest relays before them reach verdicts on each other, which reshuffles a salt that has just worked.
+
+| A salted packet avoids a next hop | Seeds with a violation, of 40 | Late messages | The three slowest readings, s |
+| --- | --- | --- | --- |
+| **Never** | 14 | 95 | 60, 63, 68 |
+| With one lost sample | 19 | 53 | 50, 64, 71 |
+| Also with a sample that is missing but not overdue | 11 | 125 | 58, 75, 102 |
+| The same, unless the packet is a sample itself | 16 | 138 | 58, 64, 127 |
+
+None is better, because the honest relays before the thief have the same evidence as its neighbours, and turn good paths away. The neighbours would have to share a verdict, which the rule of the design forbids.
