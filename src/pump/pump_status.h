@@ -8,7 +8,10 @@
 
 namespace fieldmesh {
 
-inline constexpr std::uint8_t kLowBatteryPercent = 20;
+constexpr bool is_battery_low(std::optional<std::uint8_t> percent) {
+  return percent && *percent < 20;
+}
+
 inline constexpr std::size_t kMaxStatusAlarmCount = 64;
 inline constexpr std::size_t kMaxAlarmCodeBytes = 40;
 

@@ -37,7 +37,7 @@ PumpStatus build_pump_status(const PumpTransport& transport, const SessionMap& s
     if (now - controller.last_seen_at > kStatusSilenceTime)
       status.silent_controllers.push_back(
           TableEntry::make_unconfirmed(id, controller.last_seen_at));
-    if (controller.battery_percent && *controller.battery_percent <= kLowBatteryPercent)
+    if (is_battery_low(controller.battery_percent))
       status.low_batteries.push_back({id, *controller.battery_percent});
 
     // Most valves are closed and have no command, which takes no access to the store to tell.

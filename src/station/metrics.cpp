@@ -1,11 +1,12 @@
 #include "station/metrics.h"
 
+#include "pump/pump_status.h"
+
 namespace fieldmesh::station {
 namespace {
 
 /// Five keepalive intervals.
 constexpr std::chrono::minutes kSilenceThreshold{5};
-constexpr std::uint8_t kLowBatteryPercent = 20;
 
 /// Label values are identifiers from the source code, so they need no escaping.
 class MetricWriter {
@@ -68,7 +69,7 @@ void add_controller_metrics(const ControllerTable& table, WallTime now, MetricWr
   for (const auto& [id, entry] : table.entries) {
     if (entry.state == ControllerState::kRevoked || entry.is_stored_spare) continue;
     if (now - entry.last_seen_at.value_or(WallTime{}) > kSilenceThreshold) ++silent_count;
-    if (entry.battery_percent.value_or(100) < kLowBatteryPercent) ++low_battery_count;
+    if (is_battery_low(entry.battery_percent)) ++low_battery_count;
   }
   writer.add_metric("silent_controllers", "Controllers not heard for 5 minutes.", silent_count);
   writer.add_metric("low_battery_controllers", "Controllers below 20%.", low_battery_count);

@@ -45,6 +45,16 @@ TEST_F(DiagnosticsTest, ConstantChangeCostsFarControllerFewSegments) {
   EXPECT_LT(path.count_segments(SegmentType::kKeepalive), change_count * 4 / 100);
 }
 
+TEST_F(DiagnosticsTest, FarmStatusListsABatteryBelowTwentyPercentAsTheMetricDoes) {
+  for (const std::uint8_t percent : Bytes<2>{20, 19}) {
+    controller.transport->set_battery_percent(percent);
+    send_readings_for(5min, [] {});
+    ASSERT_EQ(load_record().battery_percent, percent);
+    const PumpStatus status = pump.transport->get_summary_exchange().get_publisher().build_status();
+    EXPECT_EQ(status.low_batteries.size(), percent == 19 ? 1U : 0U);
+  }
+}
+
 TEST_F(DiagnosticsTest, BusyControllerRepeatsALostBatteryReportUntilItIsConfirmed) {
   path.settings.uplink.cost = 10 * LinkReport::kUnitCost;
   send_readings_for(5min, [] {});
