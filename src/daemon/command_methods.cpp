@@ -149,7 +149,7 @@ Json CommandMethods::send_valve_command(Request& request, ValveCommand command,
   if (!id) throw RequestFailure(id.error());
   if (!is_close) {
     order_.record_command(controller, CommandSequencer::Kind::kOpen, origin);
-    open_limit_.record_open(controller, command.expiry + command.duration);
+    open_limit_.record_open(controller, *id, command.expiry + command.duration);
   }
   if (!is_close && unstored_close_ids_.contains(controller)) {
     node_.get_staged_commands().await_commit([this, controller](bool is_stored) {

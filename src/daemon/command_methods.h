@@ -21,10 +21,12 @@ class CommandMethods {
         store_(store),
         wall_clock_(wall_clock),
         order_(started_at),
-        open_limit_(node.get_transport(), store,
-                    {.read_clocks = [] { return read_host_clocks(get_system_time()); },
-                     .load_valve_events = [&store] { return store.load_rebased_valve_events(); }},
-                    max_open_count) {}
+        open_limit_(
+            node.get_transport(), store,
+            {.read_clocks = [] { return read_host_clocks(get_system_time()); },
+             .load_valve_events = [&store] { return store.load_valve_events(); },
+             .compute_min_age = [&store](WallTime time) { return store.compute_min_age(time); }},
+            max_open_count) {}
 
   // As in NodeRole.
   static bool is_batched_method(const std::string& method);

@@ -49,8 +49,9 @@ void OpenValveLimit::check_open(NodeId controller, std::optional<std::uint64_t> 
                   max_count, deadlines_.size(), deadlines_.size() + 1 - max_count));
 }
 
-void OpenValveLimit::record_open(NodeId controller, Duration lifetime) {
-  auto& [any_open, last_open] = deadlines_[controller];
+void OpenValveLimit::record_open(NodeId controller, MessageId id, Duration lifetime) {
+  auto& [any_open, last_open, last_open_id] = deadlines_[controller];
+  last_open_id = id;
   last_open = read_uptime() + lifetime + lifetime / kClockDriftDivisor;
   any_open = std::max(any_open, last_open);
 }
@@ -81,9 +82,11 @@ void OpenValveLimit::load_stored_opens() {
             known_age != ages.end()
                 ? known_age->second
                 : std::clamp(clocks.wall_time - open.created_at, 0ms, clocks.uptime);
-        remaining_times.push_back(command.expiry + command.duration - age);
+        remaining_times.push_back(command.expiry + command.duration -
+                                  std::max<Duration>(age, host_.compute_min_age(open.created_at)));
       }
-      if (!remaining_times.empty()) record_open(controller.id, std::ranges::max(remaining_times));
+      if (!remaining_times.empty())
+        record_open(controller.id, {}, std::ranges::max(remaining_times));
     }
   } catch (const StoreError& error) {
     throw client::RequestFailure(client::kStorageFailure, error.what());
@@ -106,8 +109,8 @@ bool OpenValveLimit::has_closed(NodeId controller, const Deadlines& deadlines) c
     is_closed = is_confirmed_closed(controller);
     if (is_closed || now < deadlines.last_open) return;
     const std::vector<Command> newest = store_.list_valve_commands(controller, 1);
-    is_closed =
-        !newest.empty() && make_valve_status(newest[0]).state == ValveCommandState::kApplied;
+    is_closed = !newest.empty() && newest[0].id == deadlines.last_open_id &&
+                make_valve_status(newest[0]).state == ValveCommandState::kApplied;
   });
   return is_closed;
 }

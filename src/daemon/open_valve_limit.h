@@ -16,6 +16,8 @@ class OpenValveLimit {
   struct Host {
     std::function<HostClocks()> read_clocks;
     std::function<std::vector<ValveEvent>()> load_valve_events;
+    /// Returns a lower bound of the age of a stored time.
+    std::function<WallTime::duration(WallTime)> compute_min_age;
   };
 
   OpenValveLimit(PumpTransport& pump, const PumpStore& store, Host host,
@@ -25,8 +27,8 @@ class OpenValveLimit {
   /// Throws RequestFailure if an open of `controller` would exceed the pump's limit or
   /// `request_max_count`. Call it before each open.
   void check_open(NodeId controller, std::optional<std::uint64_t> request_max_count);
-  /// An accepted open ends within `lifetime`.
-  void record_open(NodeId controller, Duration lifetime);
+  /// The open `id`, whose commit may yet fail, ends within `lifetime`.
+  void record_open(NodeId controller, MessageId id, Duration lifetime);
   /// The method `open_valves`.
   client::Json describe_usage(const client::Request& request);
 
@@ -37,6 +39,7 @@ class OpenValveLimit {
     Duration any_open{};
     /// The same, once its last open has replaced the earlier ones.
     Duration last_open{};
+    MessageId last_open_id;
   };
 
   Duration read_uptime() const { return host_.read_clocks().uptime; }

@@ -73,6 +73,20 @@ WallTime find_earliest_time_since(const Database& database, WallTime time) {
   return earliest;
 }
 
+WallTime::duration compute_min_age(const Database& database, WallTime time, const HostBoot& boot,
+                                   WallTime now) {
+  std::uint64_t boot_id = boot.id;
+  // Of the start of that boot.
+  WallTime::duration boot_age = now - boot.started_at;
+  for (Query query = start_span_query(database); const auto span = fetch_span(query);) {
+    if (span->boot.id != boot_id) boot_age += span->last - span->boot.started_at;
+    boot_id = span->boot.id;
+    if (span->first - kMaxCommitDelay <= time && time <= span->last + kUpdateInterval)
+      return boot_age - (std::max(time, span->first) - span->boot.started_at);
+  }
+  return {};
+}
+
 WallTime find_steady_clock_begin(const Database& database, WallTime now) {
   Query query = start_span_query(database);
   const std::optional<ClockSpan> last = fetch_span(query);

@@ -20,6 +20,11 @@ std::optional<WallTime> find_first_start_time(const Database& database);
 /// Returns the earliest time that the clock has shown since it first read `time`.
 WallTime find_earliest_time_since(const Database& database, WallTime time);
 
+/// Returns the host's uptime since the last commit for which the clock read `time`, or zero if no
+/// span has that time. `boot` is that of `now`.
+WallTime::duration compute_min_age(const Database& database, WallTime time, const HostBoot& boot,
+                                   WallTime now);
+
 /// See PumpStore::find_steady_clock_begin().
 WallTime find_steady_clock_begin(const Database& database, WallTime now);
 

@@ -422,6 +422,14 @@ std::optional<InboxMessage> SqlitePumpStore::read_inbox(InboxCursor cursor) cons
   return messages.front().message;
 }
 
+WallTime::duration SqlitePumpStore::compute_min_age(WallTime time) const {
+  const WallTime now = clock_.get_wall_time();
+  WallTime::duration age{};
+  try_store_access(
+      [&] { age = fieldmesh::compute_min_age(database_, time, read_host_boot(now), now); });
+  return age;
+}
+
 WallTime SqlitePumpStore::find_steady_clock_begin() const {
   WallTime begin = WallTime::max();
   try_store_access(

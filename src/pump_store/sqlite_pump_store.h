@@ -77,10 +77,8 @@ class SqlitePumpStore final : public PumpStore {
   std::vector<ValveEvent> load_valve_events() const {
     return fieldmesh::load_valve_events(database_);
   }
-  std::vector<ValveEvent> load_rebased_valve_events() const {
-    return fieldmesh::load_rebased_valve_events(database_,
-                                                read_host_clocks(clock_.get_wall_time()).boot_id);
-  }
+  /// As fieldmesh::compute_min_age(), for the present.
+  WallTime::duration compute_min_age(WallTime time) const;
   /// True once a write of an event has met a damaged page. The table is then no longer written.
   bool has_lost_valve_events() const { return has_lost_valve_events_; }
 

@@ -12,8 +12,5 @@ HostClocks read_host_clocks(WallTime now);
 /// Has no effect if a later one of the same boot is stored.
 void write_valve_event(Database& database, const ValveEvent& event);
 std::vector<ValveEvent> load_valve_events(const Database& database);
-/// As load_valve_events(), but all on the boot clock of `boot_id`, the running boot. An earlier
-/// event precedes that boot by the uptime that `clock_spans` proves since the event.
-std::vector<ValveEvent> load_rebased_valve_events(const Database& database, std::uint64_t boot_id);
 
 }  // namespace fieldmesh

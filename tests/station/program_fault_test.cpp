@@ -97,7 +97,8 @@ class ProgramSimulation : HolderTestbed {
     node_started_at_ = read_clocks();
     limit_.emplace(*pump.transport, pump.disk.pump_store,
                    daemon::OpenValveLimit::Host{[this] { return read_clocks(); },
-                                                [this] { return list_events(); }},
+                                                [this] { return list_events(); },
+                                                [](WallTime /*time*/) { return 0ms; }},
                    /*max_count=*/1);
     pump.disk.pump_store.set_commit_observer([this](const PumpBatch& batch) {
       commits_.push_back({batch, read_clocks()});
@@ -155,7 +156,7 @@ class ProgramSimulation : HolderTestbed {
                                                const OpenOrigin& origin = {}) {
     limit_->check_open(kControllerId, std::nullopt);
     const auto id = pump.transport->send_valve_command(kControllerId, open, request_id, origin);
-    if (id) limit_->record_open(kControllerId, open.expiry + open.duration);
+    if (id) limit_->record_open(kControllerId, *id, open.expiry + open.duration);
     return id;
   }
   bool is_other_open_refused() {
