@@ -37,10 +37,10 @@ std::optional<ClockSpan> load_last_span(const Database& database) {
 
 }  // namespace
 
-bool is_clock_span_due(const Database& database, WallTime now) {
+bool is_clock_span_due(const Database& database, WallTime now, bool is_precise) {
   const std::optional<ClockSpan> span = load_last_span(database);
   return !span || !span->boot.has_same_clock(read_host_boot(now)) ||
-         now - span->last >= kUpdateInterval;
+         now - span->last >= (is_precise ? 1s : kUpdateInterval);
 }
 
 void record_clock_span(Database& database, WallTime now) {

@@ -9,8 +9,8 @@
 
 namespace fieldmesh {
 
-/// False if the last span already ends close enough to `now`.
-bool is_clock_span_due(const Database& database, WallTime now);
+/// False if the last span already ends close enough to `now`. With `is_precise`, that is a second.
+bool is_clock_span_due(const Database& database, WallTime now, bool is_precise);
 /// Extends the last span to `now`, or starts one after a step of the clock or a boot of the host.
 void record_clock_span(Database& database, WallTime now);
 

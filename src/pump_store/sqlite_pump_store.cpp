@@ -95,7 +95,10 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   if (!batch.refilling_ids.empty()) try_store_access([&] { renumber_reused_cursors(batch); });
   // Outside the transaction, so that a damaged table stops no command.
   bool is_span_due = false;
-  try_store_access([&] { is_span_due = is_clock_span_due(database_, clock_.get_wall_time()); });
+  // After a boot of the host, an open counts as running until a span proves its end.
+  try_store_access([&] {
+    is_span_due = is_clock_span_due(database_, clock_.get_wall_time(), !batch.commands.empty());
+  });
   try_store_access(
       [&] { disk_loss_log_.read_clock_spans(database_, batch, clock_.get_wall_time()); });
   const bool includes_range = !is_range_table_damaged_ || !batch.messages.empty();
