@@ -642,3 +642,33 @@ Each seed ran once, 6 to 11 at a time on 4 cores of a host with a load of 55 to 
   without a finding. `node`, `duty` and `assignment` reached only 1,400 to 8,500 inputs. The station's own JSON files and the MQTT topic still have no target.
 - **ThreadSanitizer** reported nothing on d0bb1447, in 102 black-box tests of the daemon and the station, and in a rotation of 5,000 simulated nodes on 3 threads. Four of those tests
   failed for the build: three lacked the library that offsets the clock, and one limits the resident memory.
+
+## Narrowing the exemptions
+
+An audit listed the exemptions that are wider than their reason. Each narrowing of `tests/promise_check` has a history in `test_promise_check.py` for which the old check missed the violation. The exceptions are the two marked *.
+
+| Exemption | Now |
+| --- | --- |
+| An open may begin 30 s after a close or a pause. | 5 s, unless a pause of a node or a partition has just ended, or for a program's pause its station has just started |
+| A lost pump disk at any time excuses a missing run*, a stuck result, a dry valve and the alarm. Any pump's loss excuses a missing row of the export. | The loss must be that pump's, and precede the run's first minute, follow the last report, or precede the batch's end. It excuses no false alarm. |
+| `interrupted` and `unknown` are always true. | The first needs a restart of an end, a move, a lost pump disk or another pump's close. The second needs a lost disk, or a fault that can hide the report. |
+| Any earlier move excuses an unordered reading. | The move must be unknown at the send, and the receiver its destination. |
+| A restart or a move excuses any outcome of an open. | Only `cancelled` and `unknown`. `expired` needs the expiry or a start of the pump, `refused` a move, and `duplicate` a retry. |
+| Any refusal in the 30 s before a fault | 1 s after its reply |
+| A controller keeps 50 read messages. | 103, less its unread ones and valve commands |
+| A holder's later loss excuses `elsewhere`. | Not if another pump has the reading, unless the holder is revoked |
+| Any earlier loss excuses any alarm of the coverage. Each start of a pump adds 2 to the count of missing messages. | A pump's loss alone excuses one only after 1,150 messages. A start counts only for a valve that has had a command. |
+| `RandomReadingTest`: one lost controller disk ends the check for silent loss.* | It checks the readings since that loss, by series. |
+
+The last one first failed seeds 39 and, with clock steps, 34. In both, an unacknowledged reading was corrupt, and a pump had stored the other disk's reading with that sequence number.
+A corrupt record has no series, so no node can tell the two apart. It was in no `complete` interval, but also in no `missing` one, and in seed 34 a second pump showed it as `elsewhere`. So a corruption after a lost disk still exempts the earlier readings.
+
+One exemption is new. A valve may stay dry if its controller has restarted in the run, and another pump was down or cut off: it then [has no proof](run-proof.md#asking-the-standbys).
+
+| Not narrowed | Why |
+| --- | --- |
+| An unconditional retry may run again after a lost controller disk (`valve_checks.py`, `valve_oracle.cpp`). | It takes a second pump or a lost pump disk too, because a pump answers a retry from its store. No witness is then left, and the audit's remedy is a new command. |
+| A command at a pump that has never heard its controller needs no outcome (`liveness_checks.py`, `valve_oracle.cpp`). | The site list may be outdated, so it never causes a refusal. A close must stay queued. |
+| A fault anywhere extends each deadline, and an overload has none. | The history has no paths. |
+| A restart of either end excuses `cancelled`. | Every boot of a controller sets the barrier, and the close that follows a start of the pump withdraws the queued opens. |
+| `RandomReadingTest`: a flash fault or a revocation ends the two strict checks. | Not attempted |

@@ -12,6 +12,8 @@ from history import Event, History, Violation
 SEND_TIME_TOLERANCE_S = 2.0
 # One for the outcome of a command, and one for the end of an opening.
 REPORTS_PER_COMMAND = 2
+# docs/storage.md promises that a controller's log keeps this many messages.
+MIN_LOG_COUNT = 1150
 # The streams of one boot share these digits.
 SERIES_DIGIT_COUNT = 13
 
@@ -75,17 +77,23 @@ class CoverageChecker:
         elif state == "elsewhere" and not self.may_be_elsewhere(interval, members):
             yield Violation("coverage_holder", "the holder lacks a reading", interval)
         if (state == "missing" or interval["alarm"]) and not self.may_have_loss(interval):
-            yield Violation("false_alarm", "no disk was lost, and no node revoked", interval)
+            yield Violation("false_alarm", "no lost disk and no revocation explains it", interval)
 
     def may_be_elsewhere(self, interval: Event, readings: list[Event]) -> bool:
         """The holder gets each reading at some time, unless a disk is lost after its send.
 
-        A queued reading also has a holder, so that disk can be the controller's.
+        A queued reading also has a holder, so that disk can be the controller's. The loss of an
+        unrevoked holder's disk gives the reading to no other pump.
         """
         history, holder = self.history, interval["holder"]
+        rivals = set() if holder in history.final.stolen else history.pumps - {holder}
         return all(
             (holder, reading["message"]) in self.deliveries
-            or any(history.has_lost_disk(node, reading["t"]) for node in (holder, reading["node"]))
+            or history.has_lost_disk(reading["node"], reading["t"])
+            or (
+                history.has_lost_disk(holder, reading["t"])
+                and not any((pump, reading["message"]) in self.deliveries for pump in rivals)
+            )
             for reading in readings
         )
 
@@ -93,25 +101,36 @@ class CoverageChecker:
         return disk.read_times.get(reading["message"], math.inf) < context["request_s"]
 
     def may_have_loss(self, context: Event) -> bool:
-        """The controller, or a pump that it has had, has lost a disk or is revoked."""
+        """The controller, or a pump that it has had, has lost a disk or is revoked.
+
+        A pump's loss is refilled, unless the controller's log has been full.
+        """
         history, controller = self.history, context["controller"]
         stolen = history.get_conditions(context["t"]).stolen
         pump = history.identity_pumps.get(controller, context["node"])
         reading = {"kind": "reading", "node": controller, "destination": pump}
-        return any(
-            node in stolen or history.has_lost_disk(node, end_s=context["t"])
-            for node in (controller, *history.list_destinations(reading, context["t"]))
+        pumps = history.list_destinations(reading, context["t"])
+        sent_count = sum(send["t"] < context["t"] for send in self.readings[controller])
+        may_have_evicted = sent_count + self.count_reports(context) > MIN_LOG_COUNT
+        return not stolen.isdisjoint((controller, *pumps)) or any(
+            history.has_lost_disk(node, end_s=context["t"])
+            for node in (controller, *(pumps if may_have_evicted else ()))
         )
 
     def check_missing_count(
         self, context: Event, intervals: list[Event], disk: Disk
     ) -> Iterator[Violation]:
-        """Valve reports count too. A restart of a pump can close any valve."""
-        history, controller, time_s = self.history, context["controller"], context["t"]
         absent_count = sum(
-            reading["t"] < time_s and not self.is_stored_before(reading, context, disk)
-            for reading in self.readings[controller]
+            reading["t"] < context["t"] and not self.is_stored_before(reading, context, disk)
+            for reading in self.readings[context["controller"]]
         )
+        missing_count = sum(i["message_count"] for i in intervals if i["state"] == "missing")
+        if missing_count > absent_count + self.count_reports(context):
+            yield Violation("R2", f"{missing_count} missing, {absent_count} absent", context)
+
+    def count_reports(self, context: Event) -> int:
+        """Returns the most valve reports. A restart of a pump can close a valve that was opened."""
+        history, controller, time_s = self.history, context["controller"], context["t"]
         command_count = sum(
             request["controller"] == controller and request["t"] < time_s
             for request in history.by_type["valve_request"]
@@ -120,10 +139,8 @@ class CoverageChecker:
         command_count += sum(sample["node"] == controller and sample["open"] for sample in samples)
         closes = history.by_type["program_close"]
         command_count += sum(close["controller"] == controller for close in closes)
-        command_count += sum(len(history.list_restarts(pump, 0, time_s)) for pump in history.pumps)
-        missing_count = sum(i["message_count"] for i in intervals if i["state"] == "missing")
-        if missing_count > absent_count + REPORTS_PER_COMMAND * command_count:
-            yield Violation("R2", f"{missing_count} missing, {absent_count} absent", context)
+        restart_count = sum(len(history.list_restarts(pump, 0, time_s)) for pump in history.pumps)
+        return REPORTS_PER_COMMAND * (command_count + (restart_count if command_count else 0))
 
     def check_final_coverage(self, event: Event, disk: Disk) -> Iterator[Violation]:
         """Nothing is pending in the end, and each stored reading is in a `complete` interval."""

@@ -162,11 +162,13 @@ class History:
             conditions.apply_fault(fault)
         return conditions
 
-    def may_be_unordered(self, send: Event, delivery_s: float) -> bool:
+    def may_be_unordered(self, send: Event, receiver: int, delivery_s: float) -> bool:
         """The sender lost a disk and ended the reading's boot. One restart alone is no cause.
 
-        With a move it is one: the old disk offers the reading to a pump that has only later ones.
+        With a later move it is one: the old disk offers the reading to a new pump, which has only
+        later ones.
         """
+        known_count = len(self.list_destinations(send, send["t"] - ADOPTION_DEADLINE_S))
         sender_restarts, pump_restarts = (
             [f for f in self.node_faults[node] if f["action"] == "restart" and f["t"] <= delivery_s]
             for node in (send["node"], send["destination"])
@@ -179,7 +181,7 @@ class History:
             and (
                 "corrupt" in disks
                 or len(sender_restarts + pump_restarts) > 1
-                or len(self.list_destinations(send, delivery_s)) > 1
+                or receiver in self.list_destinations(send, delivery_s)[known_count:]
             )
         )
 

@@ -11,6 +11,8 @@ DELIVERY_DEADLINE_S = 30
 FAULT_EXTENSION_S = 60
 RECONNECTION_EXTENSION_S = 120
 SAMPLES_PER_S = 4
+# A fault can cause a refusal this long before its record.
+FAULT_LEAD_S = 1
 MIN_OUTBOX_COUNTS = {"reading": 1240, "command": 1024}
 
 
@@ -111,7 +113,7 @@ def may_refuse(history: History, refusal: Event) -> bool:
         refusal["destination"], source, time_s, reply_s
     ):
         return True
-    return history.is_interrupted(source, time_s, time_s + DELIVERY_DEADLINE_S)
+    return history.is_interrupted(source, time_s, reply_s + FAULT_LEAD_S)
 
 
 def count_restored_messages(history: History, refusal: Event) -> int:

@@ -14,10 +14,14 @@ CLOCK_TOLERANCE_S = 0.1
 EXPORT_TOLERANCE_S = 2.0
 # `watered` lacks at most this, or a tenth of its time.
 TOLERATED_SHORTFALL_S = 20
-# A withdrawn open can still run for this long.
+# A withdrawn open can still run for 2.5 s on a short path, and the station acts on a pause in 1 s.
+TRANSIT_S = 5
+# The same after a round trip that a fault has prolonged.
 MAX_TRANSIT_S = 30
 # After a fault, the routes and sessions return within this time.
 RECOVERY_S = 60
+# A daemon starts its clock this soon after the record of its restart.
+BOOT_TIME_S = 5
 PENDING_RESULTS = ("waiting", "open")
 FAILED_RESULTS = ("partial", "interrupted", "missed", "unknown")
 
@@ -66,9 +70,10 @@ class RunChecker:
         self.batches = self.reports[0]["batches"] if self.reports else []
         self.end_s = self.batches[-1]["end_s"] if self.batches else self.start_s
         self.pauses = [e for e in history.by_type["program_pause"] if self.is_own_event(e)]
-        self.has_lost_disk = history.has_lost_disk(
-            self.pump, definition["t"], self.end_s + RECOVERY_S
-        )
+
+    def has_lost_disk(self, end_s: float = math.inf) -> bool:
+        """Returns whether the pump loses its disk between the program's definition and `end_s`."""
+        return self.history.has_lost_disk(self.pump, self.definition["t"], end_s)
 
     def is_own_event(self, event: Event) -> bool:
         return (event["node"], event["program"]) == (self.pump, self.definition["program"])
@@ -87,7 +92,7 @@ class RunChecker:
 
     def check_run(self) -> Iterator[Violation]:
         if not self.reports:
-            if not self.has_lost_disk and not self.pauses:
+            if not self.has_lost_disk(self.start_s + RECOVERY_S) and not self.pauses:
                 yield Violation("program_timetable", "it has no run", self.definition)
             return
         yield from self.check_timetable()
@@ -140,6 +145,15 @@ class RunChecker:
             and close["t"] <= end_s
         ]
 
+    def find_transit_end(self, request: Event) -> float:
+        """Returns the last time at which an open can begin after a close or a pause."""
+        history, reply_s = self.history, float(request["reply_s"])
+        delays = [f for f in history.by_type["fault"] if f["action"] in ("resume", "heal")]
+        if request["event"] == "program_pause":
+            delays += [e for e in history.by_type["station_start"] if e["node"] == self.pump]
+        is_delayed = any(-RECOVERY_S <= e["t"] - reply_s <= MAX_TRANSIT_S for e in delays)
+        return reply_s + (MAX_TRANSIT_S if is_delayed else TRANSIT_S)
+
     def check_closes(self) -> Iterator[Violation]:
         """P4. A pause ends the run like a close of every valve."""
         for opening in self.list_run_openings():
@@ -147,10 +161,10 @@ class RunChecker:
                 is_stored = close["node"] == self.pump and "reply_s" in close
                 if close["t"] > self.start_s and (
                     opening.end_s > close.get("applied_s", math.inf)
-                    or (is_stored and opening.earliest_s > close["reply_s"] + MAX_TRANSIT_S)
+                    or (is_stored and opening.earliest_s > self.find_transit_end(close))
                 ):
                     yield Violation("P4", f"open after the close {close}", opening.sample)
-            if any(opening.earliest_s > pause["reply_s"] + MAX_TRANSIT_S for pause in self.pauses):
+            if any(opening.earliest_s > self.find_transit_end(pause) for pause in self.pauses):
                 yield Violation("P4", "opened after the program's pause", opening.sample)
             losses = self.history.list_restarts(self.pump, self.start_s, opening.earliest_s)
             if any(f["disk"] != "keep" and f["t"] < opening.earliest_s for f in losses):
@@ -182,8 +196,50 @@ class RunChecker:
             case "stopped":
                 return bool(self.pauses)
             case "waiting" | "open":
-                return self.has_lost_disk  # The run's record is gone.
-        return True
+                # The run's record is gone.
+                return self.history.has_lost_disk(self.pump, self.reports[-1]["request_s"])
+            case "interrupted":
+                return self.may_be_interrupted(batch, controller)
+        return self.may_be_unknown(batch, controller)
+
+    def may_be_interrupted(self, batch: Event, controller: int) -> bool:
+        """An end has restarted, or another pump or a fail-safe may have closed the valve."""
+        history, end_s = self.history, batch["end_s"] + RECOVERY_S
+        start_s = self.start_s - BOOT_TIME_S
+        return (
+            any(history.list_restarts(node, start_s, end_s) for node in (self.pump, controller))
+            or any(history.has_lost_disk(pump, start_s, end_s) for pump in history.pumps)
+            or any(close["node"] != self.pump for close in self.list_closes(controller, end_s))
+            or history.is_moved(controller, self.pump, self.start_s, end_s)
+        )
+
+    def may_be_unknown(self, batch: Event, controller: int) -> bool:
+        """The pump has lost data, or may not have heard the controller after the batch."""
+        history, start_s, end_s = self.history, batch["start_s"], batch["end_s"] + RECOVERY_S
+        return (
+            self.has_lost_disk()
+            or any(
+                history.is_interrupted(node, start_s - RECOVERY_S, end_s)
+                for node in (self.pump, controller)
+            )
+            or any(
+                fault["action"] in ("partition", "heal") and start_s <= fault["t"] <= end_s
+                for fault in history.by_type["fault"]
+            )
+            or history.is_moved(controller, self.pump, self.start_s, end_s)
+        )
+
+    def lacks_standby_proof(self, batch: Event, controller: int) -> bool:
+        """The controller has restarted in the run, and another pump could not answer for it."""
+        history, start_s, end_s = self.history, self.start_s - BOOT_TIME_S, batch["end_s"]
+        standbys = history.pumps - {self.pump}
+        return bool(history.list_restarts(controller, start_s, end_s)) and (
+            any(history.is_interrupted(pump, start_s, end_s) for pump in standbys)
+            or any(
+                fault["action"] == "heal" and start_s <= fault["t"] <= end_s + RECOVERY_S
+                for fault in history.by_type["fault"]
+            )
+        )
 
     def has_cause(self, batch: Event, controller: int) -> bool:
         """A fault of the previous batch is one too, because a silent valve counts as open."""
@@ -197,7 +253,10 @@ class RunChecker:
         times += [fault["t"] for fault in faults if fault["action"] != "snapshot"]
         return bool(
             self.pauses
-            or self.has_lost_disk
+            or self.has_lost_disk(end_s)
+            # A later loss can take the result, but not the water.
+            or (self.has_lost_disk() and self.is_true_result(batch, controller, "watered"))
+            or self.lacks_standby_proof(batch, controller)
             or self.list_closes(controller, end_s)
             or history.has_lost_disk(controller, self.start_s, end_s)
             or history.is_moved(controller, self.pump, self.start_s, end_s)
@@ -217,26 +276,28 @@ def check_programs(history: History) -> Iterator[Violation]:
             yield Violation("P1", "it is not within a batch of this valve", opening.sample)
     yield from check_program_alarms(history, checkers)
     for export in history.by_type["irrigation_export"]:
-        yield from check_irrigation_export(history, openings, export["rows"])
+        yield from check_irrigation_export(checkers, openings, export["rows"])
 
 
 def check_program_alarms(history: History, checkers: list[RunChecker]) -> Iterator[Violation]:
     for alarms in history.by_type["alarms"]:
         runs = [checker for checker in checkers if checker.pump == alarms["node"]]
-        has_failure = any(
-            result in FAILED_RESULTS
+        failed_runs = [
+            run
             for run in runs
             for report in run.reports[-1:]
             for batch in report["batches"]
-            for _, result in batch["results"]
-        )
-        is_raised = "program_incomplete" in alarms["codes"]
-        if has_failure != is_raised and not history.has_lost_disk(alarms["node"]):
-            yield Violation("program_alarm", f"a run has failed: {has_failure}", alarms)
+            if any(result in FAILED_RESULTS for _, result in batch["results"])
+        ]
+        if "program_incomplete" in alarms["codes"]:
+            if not failed_runs:
+                yield Violation("program_alarm", "no run has failed", alarms)
+        elif not all(run.has_lost_disk() for run in failed_runs):
+            yield Violation("program_alarm", "a run has failed", alarms)
 
 
 def check_irrigation_export(
-    history: History, openings: dict[int, list[Opening]], rows: list[Event]
+    checkers: list[RunChecker], openings: dict[int, list[Opening]], rows: list[Event]
 ) -> Iterator[Violation]:
     """An exact row has the times of an opening. Every opening has a row that is no shorter."""
     rows = sorted(rows, key=lambda row: int(row["controller"]))
@@ -259,7 +320,8 @@ def check_irrigation_export(
                 for row in rows_by_node.get(node, ())
             )
             if not is_listed and not any(
-                history.has_lost_disk(pump, opening.earliest_s - RECOVERY_S)
-                for pump in history.pumps
+                run.history.has_lost_disk(run.pump, opening.earliest_s - RECOVERY_S)
+                for run in checkers
+                if opening in run.list_run_openings()
             ):
                 yield Violation("irrigation_export", "no row is as long", opening.sample)

@@ -1,5 +1,6 @@
 """Replays a history against a model of each node's disk. Needs no knowledge of the field."""
 
+import math
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
@@ -9,8 +10,9 @@ from coverage_checks import CoverageChecker
 from disk_model import Disk
 from history import READ_LAG_S, Event, History, Violation
 
-# docs/storage.md promises 103 read messages of 200 bytes. Unread ones may have displaced some.
-MIN_CONTROLLER_INBOX_COUNT = 50
+# docs/storage.md promises this many read messages of 200 bytes.
+MIN_CONTROLLER_INBOX_COUNT = 103
+MIN_DISPLACED_INBOX_COUNT = 50
 
 
 class SafetyChecker:
@@ -124,7 +126,7 @@ class SafetyChecker:
             return
         previous = disk.last_messages.get(source, -1)
         if event.get("unordered"):
-            is_valid = self.history.may_be_unordered(send, event["t"]) or (
+            is_valid = self.history.may_be_unordered(send, event["node"], event["t"]) or (
                 self.history.may_be_backfilled(send, event["t"])
             )
         else:
@@ -144,7 +146,16 @@ class SafetyChecker:
 
     def check_inbox(self, event: Event, disk: Disk) -> Iterator[Violation]:
         """The inbox holds all that was read from it. A controller may evict old, marked ones."""
-        expected = disk.inbox if event["is_pump"] else disk.inbox[-MIN_CONTROLLER_INBOX_COUNT:]
+        # Each message that has not been read here, and each valve command, may displace one.
+        history, node = self.history, event["node"]
+        displaced_count = sum(
+            send["destination"] == node and key not in disk.read_times
+            for key, send in history.sends.items()
+            if send["t"] < event["t"] < history.ack_times.get(key, math.inf) + READ_LAG_S
+        )
+        displaced_count += sum(run["node"] == node for run in history.by_type["valve_run"])
+        kept_count = max(MIN_CONTROLLER_INBOX_COUNT - displaced_count, MIN_DISPLACED_INBOX_COUNT)
+        expected = disk.inbox if event["is_pump"] else disk.inbox[-kept_count:]
         if missing := {*expected, *disk.inbox[disk.first_unread_index:]} - set(event["messages"]):
             yield Violation("durability", f"lacks {sorted(missing)}", event | {"messages": None})
 

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise, zip_longest
 
-from history import READ_LAG_S, Event, History, Violation
+from history import ADOPTION_DEADLINE_S, READ_LAG_S, Event, History, Violation
 from liveness_checks import compute_deadline, may_refuse
 from valve_history import PENDING_STATES, Command, Opening, Valve, get_reply_time
 
@@ -88,10 +88,14 @@ class ValveStateChecker:
         state, start_s, end_s = outcome["state"], request["t"], outcome["reply_s"]
         pump, is_close = request["node"], request["action"] == "close"
         # A fault can leave a close without a result, but neither withdraws it nor lets it expire.
-        if (state == "unknown" or not is_close) and self.is_disturbed(pump, start_s, end_s):
+        is_disturbed = self.is_disturbed(pump, start_s, end_s)
+        if is_disturbed and (state == "unknown" or (state == "cancelled" and not is_close)):
             return True
         if state == "refused":
-            is_moved = self.history.is_moved(self.valve.controller, pump, start_s, end_s)
+            # A pump that catches up passes through the earlier moves again.
+            has_lost_disk = self.history.has_lost_disk(pump, start_s - ADOPTION_DEADLINE_S, end_s)
+            moved_s = -math.inf if has_lost_disk else start_s
+            is_moved = self.history.is_moved(self.valve.controller, pump, moved_s, end_s)
             return is_moved or is_misdirected(self.history, request)
         if state == "duplicate":
             attempts = [r for r in self.valve.requests if r["request_id"] == request["request_id"]]
@@ -100,10 +104,10 @@ class ValveStateChecker:
         if is_close:
             return state == "cancelled" and "cancel" in rivals
         has_expired = end_s > start_s + request["expiry_s"] - EXPIRY_MARGIN_S
-        return state in ("expired", "cancelled") and (
-            bool(rivals & {"close", "cancel"})
-            or (state == "expired" and has_expired)
-            or self.may_be_stale(request, end_s)
+        if state == "expired":
+            return has_expired or bool(self.history.list_restarts(pump, start_s, end_s))
+        return state == "cancelled" and (
+            bool(rivals & {"close", "cancel"}) or self.may_be_stale(request, end_s)
         )
 
     def may_be_stale(self, request: Event, end_s: float) -> bool:

@@ -213,6 +213,7 @@ class ReadingCampaign : HolderTestbed {
   void replace_controller_disk() {
     has_lost_controller_disk_ = true;
     swap_disks(controller, controller_backup_, /*is_empty=*/draw_index(3) == 0);
+    first_counted_number_ = controller.first_boot_number;
   }
 
   void corrupt_record(FlashRegion region) {
@@ -221,6 +222,9 @@ class ReadingCampaign : HolderTestbed {
     const std::size_t count = std::min<std::size_t>(positions.size(), 1U << draw_index(11));
     corrupt_record_at(region, positions[positions.size() - 1 - draw_index(count)]);
     has_flash_fault_ = true;
+    // No node can tell a corrupt message from the other disk's one with the same sequence number.
+    if (has_lost_controller_disk_ && region.first_page == kOutboxRegion.first_page)
+      first_counted_number_ = static_cast<MessageNumber>(controller.send_times.size());
   }
 
   void fail_flash_operations() {
@@ -344,20 +348,26 @@ class ReadingCampaign : HolderTestbed {
     }
   }
 
-  /// With the controller's disk intact, some pump reports each reading that none has as missing.
+  /// Each reading since the controller's last lost disk is held, or some pump reports it as
+  /// missing.
   void check_losses_are_counted() {
-    if (has_lost_controller_disk_ || revoked_ids_.contains(kControllerId)) return;
-    std::set<SequenceNumber> accounted;
+    if (revoked_ids_.contains(kControllerId)) return;
+    // Another disk uses the same sequence numbers in another series.
+    std::set<std::pair<StreamId, SequenceNumber>> accounted;
     for (const Pump* node : pumps) {
       if (is_revoked(*node)) continue;
       for (const ReadingRange& range : read_ranges(*node)) {
         if (!range.is_held() && range.state != RangeState::kMissing) continue;
         for (std::size_t offset = 0; offset < range.get_count(); ++offset)
-          accounted.insert(range.first.sequence + offset);
+          accounted.emplace(get_series(range.first.stream), range.first.sequence + offset);
       }
     }
-    for (const auto& [id, number] : controller.accepted)
-      ASSERT_TRUE(accounted.contains(id.sequence)) << "reading " << number << " is lost in silence";
+    for (const auto& [id, number] : controller.accepted) {
+      ASSERT_TRUE(number < first_counted_number_ ||
+                  accounted.contains({get_series(id.stream), id.sequence}) ||
+                  accounted.contains({kUnknownStream, id.sequence}))
+          << "reading " << number << " is lost in silence";
+    }
   }
 
   /// With the controller's disk intact, `readings_lost` covers only readings that the pump itself
@@ -425,6 +435,7 @@ class ReadingCampaign : HolderTestbed {
   std::set<MessageNumber> queued_at_a_move_;
   bool has_lost_pump_disk_ = false;
   bool has_lost_controller_disk_ = false;
+  MessageNumber first_counted_number_ = 0;
   bool has_flash_fault_ = false;
 };
 

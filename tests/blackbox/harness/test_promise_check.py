@@ -56,6 +56,13 @@ SUBMIT = REVOKE | dict(event="submit_reply", node=1, request_s=10, epoch=1, revo
 STORED = dict(t=10.5, event="stored_revocations", node=2, epoch=0, revoked=[])
 INBOX_GAP = dict(t=5, event="inbox_gap", node=2, skipped_count=1)
 LOST_COMMAND = SEND | dict(t=0.2, node=1, destination=2, message=1, kind="command")
+READ_COMMANDS = [
+    event | dict(message=message, message_id=f"a-{message}")
+    for message in range(1, 121)
+    for event in (LOST_COMMAND, DELIVER | dict(node=2, source=1), ACK | dict(node=1, destination=2))
+]
+INBOX = dict(t=9, event="inbox", node=2, is_pump=False)
+LATER_PAUSE = [FILL_DISK | dict(t=t, action=name) for t, name in ((40, "pause"), (41, "resume"))]
 VALID_HISTORY = [
     *(dict(t=0, event="epoch", node=node, epoch=0, key_id="00") for node in (1, 2, 3)),
     SEND,
@@ -102,7 +109,14 @@ def create_late_thief_read(disk_loss_s):
         ([DELIVER], [UNORDERED, DISK_LOSS, DISK_LOSS | dict(t=1.5, disk="keep")], set()),
         ([], [MOVE, UNORDERED | dict(t=20, node=4)], {"once_in_order"}),
         ([], [MOVE, DISK_LOSS | {"t": 15}, UNORDERED | dict(t=20, node=4)], set()),
+        (
+            [DELIVER, ACK],
+            [MOVE, DISK_LOSS | {"t": 15}, UNORDERED | {"t": 20}, ACK | {"t": 21}],
+            {"once_in_order"},
+        ),
         ([ACK], [ACK | {"event": "fail"}], {"no_loss"}),
+        ([], [*READ_COMMANDS, INBOX | {"messages": [*range(18, 121)]}], set()),
+        ([], [*READ_COMMANDS, INBOX | {"messages": [*range(19, 121)]}], {"durability"}),
         ([ACK], [], {"traffic_flows"}),
         ([], [dict(t=5, event="inbox", node=1, is_pump=True, messages=[])], {"durability"}),
         ([], [INBOX_GAP], {"durability"}),
@@ -152,6 +166,8 @@ def create_late_thief_read(disk_loss_s):
         ([], create_late_thief_read(disk_loss_s=35), {"revoked_forwarded"}),
         ([], [REFUSAL], {"traffic_flows"}),
         ([], [REFUSAL, FILL_DISK], set()),
+        ([], [REFUSAL | dict(reason="internal", reply_s=40.5), *LATER_PAUSE], set()),
+        ([], [REFUSAL | {"reason": "internal"}, *LATER_PAUSE], {"traffic_flows"}),
         ([], [REFUSAL | dict(reason="outbox_full", queued_count=1000)], {"traffic_flows"}),
         ([], [LOCKOUT, SUBMIT | {"stored_by": [2]}], set()),
         ([], [LOCKOUT | {"t": 11.5}], {"lockout_true"}),
@@ -250,12 +266,24 @@ LOST_CONTROLLER_DISK = [RESTART | dict(t=35, nodes=[2]), *RERUN, LATER_CLOSE]
         ),
         ([OPEN_REPORT], [create_report(31, OPEN, "cancelled")], {"V3"}),
         ([OPEN_REPORT, OPENING], [create_report(31, OPEN, "cancelled")], set()),
-        ([OPEN_REPORT, OPENING], [create_report(31, OPEN, "expired"), INBOX_ENTRY], {"V3"}),
+        (
+            [OPEN_REPORT, OPENING],
+            [create_report(31, OPEN, "expired"), INBOX_ENTRY],
+            {"V3", "valve_outcome"},
+        ),
         ([OUTCOME], [OUTCOME | {"state": "queued"}], {"V4"}),
         ([OUTCOME], [OUTCOME | {"state": "absent"}], {"V4"}),
         ([CLOSE_REPORT], [create_report(150, CLOSE, "applied")], {"V4"}),
         ([], [CONTROLLER_BOOT], {"valve_barrier"}),
         ([OPEN_REPORT, OPENING], [CONTROLLER_BOOT, create_report(22, OPEN, "cancelled")], set()),
+        *(
+            (
+                [OPEN_REPORT, OPENING],
+                [CONTROLLER_BOOT, create_report(22, OPEN, state)],
+                {"valve_outcome"},
+            )
+            for state in ("expired", "refused", "duplicate")
+        ),
         ([OPEN_REPORT, OPENING], [create_report(22, OPEN, "cancelled")], {"valve_outcome"}),
         ([OPEN_REPORT, OPENING], [create_report(22, OPEN, "expired")], {"valve_outcome"}),
         ([OPEN_REPORT], [create_report(22, OPEN, "unknown")], {"valve_outcome"}),
@@ -326,9 +354,20 @@ READER = dict(t=199, event="cursor_reader", node=1, has_boot=True, messages=[0])
         ([], [create_coverage("pending", is_final=True)], {"R5", "coverage_stored"}),
         ([], [create_coverage("unverified", is_final=True, stream=None)], {"coverage_stored"}),
         ([], [create_coverage("elsewhere", holder=4)], {"coverage_holder"}),
+        (
+            [],
+            [RESTART | {"nodes": [4]}, create_coverage("elsewhere", holder=4)],
+            {"coverage_holder"},
+        ),
         ([], [UNVERIFIED_ALARM], {"false_alarm"}),
+        ([], [RESTART, DELIVER | {"t": 7}, UNVERIFIED_ALARM], {"false_alarm"}),
+        ([], [BOTH_DISKS_LOST, create_coverage("missing", message_count=2)], {"R2"}),
         ([], [RESTART, create_coverage("unverified", is_final=True)], {"R5", "loss_reported"}),
-        ([], [RESTART, create_coverage("missing", is_final=True, alarm="readings_lost")], {"R5"}),
+        (
+            [],
+            [RESTART, create_coverage("missing", is_final=True, alarm="readings_lost")],
+            {"R5", "false_alarm"},
+        ),
         ([ACK], [ACK | {"receiver": 1}, MOVE, DELIVER | dict(t=15, node=4)], {"reading_copied"}),
         ([ACK, DELIVER], [ACK | {"receiver": 4}, STANDBY_DELIVER, DELIVER | {"t": 15}], set()),
         (
@@ -370,6 +409,12 @@ PROGRAM_HISTORY = [PROGRAM, create_program_sample(2, 0, 20.9), WATERING, WATERED
 PROGRAM_CLOSE = dict(t=50, reply_s=50, applied_s=51, event="program_close", node=1, controller=2)
 PROGRAM_ALARM = dict(t=199, event="alarms", node=1, codes=["program_incomplete"])
 SECOND_WATERING = [create_program_sample(2, 111, 118, 7), create_program_sample(2, 118.1, 200)]
+LATE_WATERING = [create_program_sample(2, 0, 40), create_program_sample(2, 40.1, 109, 68.9)]
+PUMP_LOSS = RESTART | dict(t=185, nodes=[1])
+EARLY_PUMP_LOSS = RESTART | dict(t=0.5, nodes=[1])
+STATION_START = dict(t=50, event="station_start", node=1)
+CONTROLLER_PAUSE = [fault | {"t": fault["t"] - 15} for fault in LATER_PAUSE]
+QUEUED_CLOSE = dict(t=30, reply_s=30, event="program_close", node=1, controller=2)
 OTHER_WATERING = [WATERING | {"node": 4}, WATERED | {"node": 4}]
 
 
@@ -391,7 +436,25 @@ OTHER_WATERING = [WATERING | {"node": 4}, WATERED | {"node": 4}]
         ([RUN], [create_run("overridden")], {"program_result", "program_waters"}),
         ([RUN], [create_run("watered", "watered")], {"program_result"}),
         ([], [create_run("unknown", time_s=125)], {"program_result"}),
-        ([RUN], [create_run("unknown")], {"program_waters"}),
+        ([RUN], [create_run("unknown")], {"program_result", "program_waters"}),
+        ([RUN], [create_run("unknown"), STATION_START], {"program_result"}),
+        ([RUN], [create_run("interrupted"), STATION_START], {"program_result"}),
+        ([RUN], [create_run("interrupted"), RESTART | dict(t=50, nodes=[2], disk="keep")], set()),
+        (PROGRAM_HISTORY[1:], [*LATE_WATERING, QUEUED_CLOSE, create_run("overridden")], {"P4"}),
+        (
+            PROGRAM_HISTORY[1:],
+            [*LATE_WATERING, QUEUED_CLOSE, create_run("overridden"), *CONTROLLER_PAUSE],
+            set(),
+        ),
+        (PROGRAM_HISTORY[1:], [create_run("missed"), PUMP_LOSS], {"program_waters", "R5"}),
+        ([RUN], [create_run("unknown", time_s=190), PUMP_LOSS], {"R5"}),
+        ([RUN], [create_run("open", time_s=190), PUMP_LOSS], {"program_result", "R5"}),
+        ([], [PROGRAM_ALARM, EARLY_PUMP_LOSS], {"program_alarm"}),
+        (
+            [IRRIGATION],
+            [IRRIGATION | {"rows": []}, MOVE | {"nodes": [5]}, PUMP_LOSS | {"nodes": [4]}],
+            {"irrigation_export"},
+        ),
         ([RUN], [create_run("unknown"), RESTART | dict(t=50, nodes=[2], disk="keep")], set()),
         ([], [RESTART | dict(t=20.5, nodes=[1], disk="empty")], {"P4", "R5"}),
         ([], [PROGRAM_ALARM], {"program_alarm"}),
