@@ -9,6 +9,8 @@ namespace {
 constexpr auto kUpdateInterval = 1min;
 /// A row can be dated this long before the commit that stores it.
 constexpr auto kMaxCommitDelay = 1h;
+/// The same for a command, whose commit is not repeated.
+constexpr auto kMaxCommandDelay = 10s;
 
 struct ClockSpan {
   HostBoot boot;
@@ -81,7 +83,7 @@ WallTime::duration compute_min_age(const Database& database, WallTime time, cons
   for (Query query = start_span_query(database); const auto span = fetch_span(query);) {
     if (span->boot.id != boot_id) boot_age += span->last - span->boot.started_at;
     boot_id = span->boot.id;
-    if (span->first - kMaxCommitDelay <= time && time <= span->last + kUpdateInterval)
+    if (span->first - kMaxCommandDelay <= time && time <= span->last + kUpdateInterval)
       return boot_age - (std::max(time, span->first) - span->boot.started_at);
   }
   return {};

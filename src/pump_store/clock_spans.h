@@ -20,8 +20,8 @@ std::optional<WallTime> find_first_start_time(const Database& database);
 /// Returns the earliest time that the clock has shown since it first read `time`.
 WallTime find_earliest_time_since(const Database& database, WallTime time);
 
-/// Returns the host's uptime since the last commit for which the clock read `time`, or zero if no
-/// span has that time. `boot` is that of `now`.
+/// Returns the host's uptime since a command of `time`, at least, or zero if no span has that
+/// time. `boot` is that of `now`.
 WallTime::duration compute_min_age(const Database& database, WallTime time, const HostBoot& boot,
                                    WallTime now);
 
