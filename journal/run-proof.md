@@ -73,7 +73,8 @@ After any restart of a controller, the owner now asks its standbys (`StandbyInqu
 - The query has a random nonce. The pump's request serial was the first idea, but a relay could predict it, and fetch the answer before the close.
 - The owner asks the standbys of the statuses before and after the restart. If two tables of assignments lie between those, the restart has no proof.
 - The first boot that a pump hears causes an inquiry only for a run that began before it, so a cold start sends none. That doubt is kept in RAM: after a boot of the host a run distrusts a week, and a stored doubt would leave a new farm dry.
-  So it is lost if the pump restarts between that controller's very first contact and its first status. The count of tables is in RAM too.
+  So it is lost if the pump restarts between that controller's very first contact and its first status. `FirstContactTest` has the expected failure. The count of tables is in RAM too.
+  An inquiry at each first contact would end this, for six segments a controller in a farm's first start. That was not built.
 
 **Cost.** A status and a controller's record have 6 more bytes. A restart of a controller with standbys costs one status, and a query and an answer for each standby, which 13 controllers can share.
 A valve stays dry, with an alarm, if its controller restarts in a run while a standby is dead, or has restarted in that run too.

@@ -1,4 +1,6 @@
 // What the pump requires before an open of a program's run, and what a standby must not undo.
+#include <gtest/gtest-spi.h>
+
 #include "support/transport/holder_testbed.h"
 
 namespace fieldmesh::test {
@@ -182,6 +184,30 @@ TEST_F(ProgramProofTest, RestartOfThePumpDoesNotEndAnInquiry) {
   pump.restart_node();
   path.silent_ids = {};
   EXPECT_FALSE(try_run_open());
+}
+
+/// The pump first hears the controller within the run, after a rollback past a standby's close.
+struct FirstContactTest : ProgramProofTest {
+  FirstContactTest() {
+    path.settings.drop_filter = drop_all;
+    replace_disk(pump);
+    replace_disk(controller);
+    run_for(5s);
+    start = environment.now;
+    path.settings.drop_filter = drop_downward;
+    run_for(2min);
+    hide_standby_close();
+    reconnect_controller();
+  }
+};
+
+TEST_F(FirstContactTest, RollbackDoesNotHideAStandbysClose) { EXPECT_FALSE(try_run_open()); }
+
+// Known issue: the doubt about the first boot that a pump hears is not stored.
+TEST_F(FirstContactTest, RestartOfThePumpHidesAStandbysClose) {
+  pump.restart_node();
+  const bool is_opened = try_run_open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_opened), "is_opened");
 }
 
 TEST_F(ProgramProofTest, ReplayedOrChangedAnswerProvesNothing) {
