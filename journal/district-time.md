@@ -144,4 +144,6 @@ The doubled current with 64 close pumps was not traced; relays that stay awake f
 ## The late confirmations
 
 **Question that needs a second machine.** What do the last controllers of seed 8301 wait for? One cell of 4,700 nodes does not show it: in 25 rotations, its last confirmation came after at most 2.4 s.
-One machine with 32 cores repeats that run with a trace of each batch and ping.
+One machine with 32 cores repeated that run with a trace of each batch and ping, for 9 minutes.
+
+They were [controllers in a failover](bugs/guest-confirms-late.md), which confirmed only with their next reading. Every other pump had its result after 4.4 s.
