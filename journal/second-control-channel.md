@@ -52,7 +52,7 @@ only a link with a session becomes suspect, and so searches. A handshake now sea
 | From the eighth failure | 38 | 9 s |
 | **From the fourth** | 37 | 8 s |
 
-**What remains.** A beacon is on channel 0 only. If no frame at all crosses a link there, and neither end has a session and the other's phase, nothing starts a search.
+The other three had no frame at all on channel 0, which [beacon searches](#sensing-bursts-and-searching-with-beacons) have since solved.
 
 ## Inferring a jam that nobody senses
 
@@ -81,4 +81,43 @@ With the inference, the last confirmation came after 3.4 s in the mean of 15 rot
 but `cold_start_13333` had also become slower at that commit. `second-control-channel.patch` applies to the commit "Stop inferring a jam that the radio cannot sense".
 A wrong inference was not cheap after all: on a leaf, which sends once in 30 s, it lasted until 22 unicasts had been answered. The fields of 1,000 nodes on which it was chosen had no rotation.
 
-**Test.** `test_readings_pass_short_bursts_of_interference`, an expected failure.
+## Sensing bursts, and searching with beacons
+
+The second design has no inferred state that could be wrong for long.
+
+**Bursts can be sensed after all.** Energy that starts while the radio listens, and that it cannot lock on to, is no frame. The tone check ended at the first clear carrier.
+It now waits for the rest of its 8 checks, and such energy counts as a tone. Congestion does not look like that, because its frames are locked on to.
+
+**Weak interference needs a search, but not one for each link.** One beacon with strobes of 730 ms on channel 8 meets the visit of every radio in range, with no phase or session.
+All of them use both channels for 6 s, in which the failing links move by the existing rules.
+
+Each cell is the last adoption and the reading p99 in seconds, for two seeds. The line has 100 hops of 133 m on `gfsk-2m` under 7 dB, and the order comes 4 s after the interference.
+The busy cell is that of the previous section, with a rotation.
+
+| Design | 50 nodes, 250 kbit/s, bursts | Line | 5302319, p99 | Busy cell |
+| --- | --- | --- | --- | --- |
+| Before | None in 205 s; 208 | Not run | 147 | 0.6, 0.5; 1.6, 1.2 |
+| Bursts are sensed, and nodes that probe search | Not run | 16, 17; 16, 21 | 166 | 0.6; 1.5 (one seed) |
+| Also three repairs on channel 8 mean a jam of 100 s, which the strobes report | Not run | 11, 12; 21, 35 | 50 | **1.2; 6.0** (one seed) |
+| Instead, a beacon search after 3 s of failures | Not run | 5, 7; 8, 8 | 55 | **1.2, 1.2; 6.3, 2.2** |
+| **The same, but failures after a busy carrier count against it** | Under 15; see the test | 6, 9; 10, 9 | 51 | 0.5, 0.6; 1.5, 1.5 |
+
+**Wrong guess: using both channels is harmless, or even adds capacity.** Broadcasts take twice the airtime, and awake receivers are away for a part of the time.
+In a busy cell that causes the failures which renew the state. The third row spread over the whole cell, and raised its median current from 1.05 to 1.9 mA.
+
+**A long countdown cannot be scheduled.** Two clocks drift by up to 58 us in 730 ms, and the guard time is 10 us. So an early strobe only makes the receiver visit often, and a late one gives the time.
+
+**Cost in a healthy field** of 2,000 nodes on `gfsk-2m` at 5% loss.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Last adoption, seeds 1 to 3 | 0.34, 0.47, 0.37 s | 0.34, 0.40, 0.37 s |
+| Lockout answer | 0.60, 0.68, 0.64 s | 0.60, 0.66, 0.62 s |
+| Median current without a rotation, seeds 1 and 2 | 0.0918, 0.0915 mA | 0.0925, 0.0921 mA |
+
+The first two rows are from a build without the search of a node with at most 2 links. That search takes about 7 mC for each rotation, by arithmetic. Fields of 40,000 nodes were not run.
+
+**What remains.** Two parts that each have a pump, and whose only links have been broken by weak interference since their nodes booted, find each other
+only through a node with at most 2 links. A search by every node would add about half to the charge of a rotation.
+
+**Tests.** `ShortBurstTest` and `InterferenceTest`.

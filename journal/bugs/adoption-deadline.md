@@ -3,7 +3,7 @@
 **Found by** the random campaign, and by the review of the threat model.
 
 Three causes are fixed: [late answers](late-answers-dropped.md), [used-up budgets](forgeries-keep-order-out.md)
-and [the retries of an overload](overload-starves-yard.md). Two are **open**.
+and [the retries of an overload](overload-starves-yard.md). The first of the following is **open**.
 
 ## Weak links at the edge of a saturated yard
 
@@ -46,6 +46,24 @@ That is within the error, so it was not kept. The same rule for replies gave 49 
 
 **The shorter exchange** is the [introduction](../handshake-introduction.md). It leaves 65 late nodes of 480 instead of 208 in the overloaded yard, and 8 instead of 36 in the idle one.
 
+**Channel 8.** The yard's strobes drown a weak link in both directions, and channel 8 is clear. A strobe of 590 ms there also outlasts most loss bursts.
+So the yard's nodes now search with their offers, replies and orders, and a node that probes visits often. The table has the late nodes among the 288 of seeds 1 to 24; its error is about 4.
+
+| Change | Overloaded yard |
+| --- | --- |
+| None (twice the count of 12 seeds) | 88 |
+| Both ends search with every second attempt of any key frame (twice the count of 12 seeds) | 36 |
+| Only frames between different epochs, and no beacon searches beside a busy channel | 10 |
+| The same, and an offer is repeated twice (twice the count of 12 seeds) | 24 |
+| The same without repeats, with strobes of a half or a quarter of the length | 18, 25 |
+| The yard's nodes visit often too, and the edge nodes' probes search (20 seeds) | 35 |
+| **Only the yard's nodes search** | 8 |
+| The same, with every attempt of a reply or order | 17 |
+
+Channel 8 is then limited by the searches themselves, so each further use of it made the result worse. The idle yard had no late node in 12 seeds, against 2.
+In the remaining cases the yard hears an edge node's beacon only every 5 to 10 s, and its offers fail on links of 7 to 9 dB. No count shows that these misses are unavoidable.
+An untried design lets a node that probes listen on channel 8 continuously, so that one strobe in 20 ms would do.
+
 **Test.** `test_edge_of_an_overloaded_yard_adopts_in_time`, an expected failure.
 
 ## A flood of hellos in the name of the only new neighbour
@@ -70,11 +88,24 @@ within 60 s, on an ideal radio. The flood came at random times, at the neighbour
 Every build still failed the test, whose thief sends its forgeries just before each genuine frame. The attempt also lets any transmitter draw five times the
 signature checks and replies from each node in its range, and such replies have made readings late before. It was not kept.
 
+**Fix.** There are three parts.
+
+- A hello no longer uses up the free check of an awaited reply.
+- Beyond its budgets, a node draws frames at random from a flood, but only in the name of a node to which it has sent a hello for a key or a route.
+  Each frame has the same chance, wherever it is in the flood. The rate is 16 checks a second for 960 checks in each state, and then about one.
+- Once a node has its peer's certificate, its hellos carry a tag under their static secret. Such a hello has a budget of its own, which the genuine certificate with false nonces cannot use up.
+
+The flood draws no more replies than before, which was the objection to the attempt. It costs up to 90 mC in each state, and then about 0.1 mA.
+
+In 100 runs with other random numbers, the key arrived in time in all under the test's timed flood. At 330 hellos a second to each end, it did in 99 with forged
+certificates, and in 100 with the genuine ones. These runs charge no CPU time. A forged certificate cannot be told from the genuine one without a check, so some chance of a miss must remain.
+A thief that also forges beacons can use up the 960 checks beforehand, and replays of tagged hellos can use up their budget.
+
 **No fix exists against a thief that reacts to frames.** A strobe names its destination and data channel in the clear. A thief that is as strong as the only neighbour can
 transmit during each frame for the victim instead of before it. At a signal-to-interference ratio of 0 dB, the radio model delivers 2 frames in 100,000. That takes less airtime than
 the flood, and no check of hellos, however cheap, sees a frame that was not received.
 
-**Test.** `test_handshake_flood_does_not_delay_adoption`, an expected failure.
+**Tests.** `SpoofedHelloFlood`, `SteadyHelloFloodTest` and `FloodInARequiredNameCausesBoundedWork`.
 
 ## A weak link under interference
 

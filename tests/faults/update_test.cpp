@@ -127,8 +127,9 @@ TEST_P(UpdateTest, FrozenHelloIsNotRepeatedToARevokedNode) {
   FaultMesh mesh(scenario);
   mesh.restrict_to_chain();
   mesh.simulation.set_drop_predicate([](NodeId receiver, const Frame& frame) {
-    return (receiver <= kRevoked) != (frame.header.source <= kRevoked) &&
-           frame.header.type != FrameType::kUpdateAdvert;
+    // The pump's advert would suppress the one of kRevoked, which causes the hellos.
+    if (frame.header.type == FrameType::kUpdateAdvert) return frame.header.source == kPump;
+    return (receiver <= kRevoked) != (frame.header.source <= kRevoked);
   });
   int hello_count = 0;
   mesh.add_frame_tap([&](NodeId /*sender*/, const Frame& frame) {

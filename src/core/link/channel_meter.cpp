@@ -7,6 +7,7 @@ namespace {
 
 /// Ordinary neighbourhoods measure 20 to 50, and saturated ones 450 to 600.
 constexpr int kCongestedPermille = 350;
+constexpr int kClearPermille = 100;
 constexpr int kAveragedAccessCount = 8;
 constexpr int kDelayStepCallPeriods = 16;
 /// Leaves a node time for 20 requests within the deadline of a rotation.
@@ -21,6 +22,8 @@ void ChannelMeter::record_access(bool was_busy, const RadioProfile& profile) {
   const Duration step = kDelayStepCallPeriods * profile.get_strobe_period();
   delay_ = is_congested() ? std::min(delay_ * 5 / 4 + step, kMaxDelay) : delay_ * 3 / 4;
 }
+
+bool ChannelMeter::is_clear() const { return busy_permille_ < kClearPermille; }
 
 bool ChannelMeter::is_congested() const { return busy_permille_ >= kCongestedPermille; }
 

@@ -11,6 +11,8 @@ class ChannelMeter {
   /// `was_busy` is TransmitResult::was_channel_busy.
   void record_access(bool was_busy, const RadioProfile& profile);
 
+  /// True in an ordinary neighbourhood, but not at the edge of a congested one.
+  bool is_clear() const;
   bool is_congested() const;
   /// True if the congestion has lasted: for 5 accesses on oqpsk-250k, and 12 on gfsk-2m.
   bool is_saturated() const;

@@ -1,5 +1,7 @@
 #include "core/link/channel_selector.h"
 
+#include <utility>
+
 namespace fieldmesh {
 namespace {
 
@@ -21,6 +23,10 @@ constexpr unsigned kJammedSearchFailureCount = 2;
 /// takes both ends off kControlChannel for a part of the time, which causes more failures.
 constexpr Duration kSuspectSearchDelay = 3s;
 constexpr unsigned kHandshakeSearchFailureCount = 4;
+/// The failure excess grows only while over three quarters of the unicasts fail on a clear channel.
+/// Collisions beside a busy pump stay below that.
+constexpr int kContraryWeight = 3;
+constexpr int kFailingExcess = 12;
 
 }  // namespace
 
@@ -62,14 +68,54 @@ void ChannelSelector::choose_control_channel(const Neighbor& neighbor, bool is_a
   request.prefers_alternate_control = next_on_alternate_.contains(neighbor.index);
   if (!try_start_search(neighbor, is_awake)) return;
   request.prefers_alternate_control = true;
-  const Duration visit_interval = environment_.get_visit_interval();
-  if (request.start) {
-    request.start->interval = environment_.get_sample_interval();
-    request.max_attempt_count = static_cast<std::uint8_t>(visit_interval / request.start->interval);
-  } else {
-    request.strobe_duration = visit_interval + environment_.settings.profile.get_visit_window();
-    request.max_attempt_count = 1;
-  }
+  if (!request.start) return set_search_strobe(request);
+  request.start->interval = environment_.get_sample_interval();
+  request.max_attempt_count =
+      static_cast<std::uint8_t>(environment_.get_visit_interval() / request.start->interval);
+}
+
+void ChannelSelector::set_search_strobe(TransmitRequest& request) const {
+  request.strobe_duration =
+      environment_.get_visit_interval() + environment_.settings.profile.get_visit_window();
+  request.max_attempt_count = 1;
+}
+
+bool ChannelSelector::try_search_weak_link(TransmitRequest& request) {
+  // The searches of the nodes around the layout would collide, because they cannot hear each other.
+  if (!scheduler_.is_dense() ||
+      !weak_link_search_budget_.try_consume_token(environment_.get_time()))
+    return false;
+  request.prefers_alternate_control = true;
+  request.start.reset();
+  set_search_strobe(request);
+  return true;
+}
+
+void ChannelSelector::choose_beacon_channel(TransmitRequest& request) {
+  if (!std::exchange(is_beacon_search_due_, false)) return;
+  const Duration duration = kMaxVisitInterval + kMaxCountdown;
+  if (request.start) request.start->anchor -= duration - request.strobe_duration;
+  request.strobe_duration = duration;
+  request.prefers_alternate_control = true;
+}
+
+bool ChannelSelector::is_control_channel_failing() const {
+  return failure_excess_ == kFailingExcess &&
+         environment_.get_time() >= failing_since_ + kSuspectSearchDelay;
+}
+
+bool ChannelSelector::try_request_beacon_search() {
+  failure_excess_ = 0;
+  // A busy neighbourhood gets slower if it uses both channels.
+  if (is_beacon_search_due_ || !scheduler_.is_channel_clear() || scheduler_.is_dense())
+    return false;
+  is_beacon_search_due_ = beacon_search_budget_.try_consume_token(environment_.get_time());
+  return is_beacon_search_due_;
+}
+
+void ChannelSelector::handle_state_change() {
+  beacon_search_budget_ = {};
+  weak_link_search_budget_ = {};
 }
 
 bool ChannelSelector::try_start_search(const Neighbor& neighbor, bool is_awake) {
@@ -99,8 +145,19 @@ bool ChannelSelector::try_start_search(const Neighbor& neighbor, bool is_awake) 
 void ChannelSelector::record_result(const Neighbor* neighbor, const TransmitResult& result) {
   interference_level_ = result.interference_level;
   if (result.failed_channel != kControlChannel) record_failed_channel(result.failed_channel);
-  if (neighbor != nullptr && result.status != TransmitStatus::kCancelled)
-    record_control_result(neighbor->index, result);
+  if (neighbor == nullptr || result.status == TransmitStatus::kCancelled) return;
+  record_control_result(neighbor->index, result);
+  if (!result.used_alternate_control) count_failure(result);
+}
+
+void ChannelSelector::count_failure(const TransmitResult& result) {
+  if (failure_excess_ == 0) failing_since_ = environment_.get_time();
+  // Near known interference, the retries already alternate between the channels.
+  const bool is_unexplained = result.status == TransmitStatus::kNoAcknowledgement &&
+                              !result.answered_at && !result.was_channel_busy &&
+                              interference_level_ == InterferenceLevel::kNone;
+  failure_excess_ = static_cast<std::uint8_t>(
+      std::clamp(failure_excess_ + (is_unexplained ? 1 : -kContraryWeight), 0, kFailingExcess));
 }
 
 void ChannelSelector::record_control_result(NeighborIndex index, const TransmitResult& result) {

@@ -21,6 +21,8 @@ constexpr unsigned kSearchAttemptPeriod = 4;
 constexpr unsigned kGaplessPeriod = 4;
 /// At a higher rate, the visit to kAlternateControlChannel before a sample overlaps an earlier one.
 constexpr int kMaxSampleMultiplier = 4;
+/// A link that is mostly down stays up for about this long.
+constexpr Duration kFrequentVisitInterval = kMaxSampleInterval / kMaxSampleMultiplier;
 constexpr std::uint16_t kUrgentBackoffSlotCount = 8;
 /// After this many failures, a neighbour that should be awake is strobed at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
@@ -282,6 +284,16 @@ void DutyCycle::record_reception(Instant received_at) {
   }
   if (++burst_frame_count_ >= kMaxBurstFrameCount)
     keep_awake(environment_.get_contention_time() + 2 * kBurstPreparationTime);
+}
+
+void DutyCycle::set_visits_often(bool visits_often) {
+  const Duration base =
+      environment_.is_low_power() ? environment_.get_sample_interval() : kFrequentVisitInterval;
+  const Duration frequent_interval =
+      base / std::max<Duration::rep>(base / kFrequentVisitInterval, 1);
+  const Duration interval = visits_often ? frequent_interval : environment_.get_visit_interval();
+  if (std::exchange(listen_settings_.visit_interval, interval) != interval)
+    radio_.configure_listening(listen_settings_);
 }
 
 void DutyCycle::keep_awake(Duration duration) {

@@ -42,6 +42,8 @@ class DutyCycle {
   void set_load(LoadReport load);
   /// As set_load(), for the load in a beacon, which replaces all earlier reports.
   void set_advertised_load(LoadReport load);
+  /// While set, the radio visits kAlternateControlChannel about 50 times a second.
+  void set_visits_often(bool visits_often);
   void keep_awake(Duration duration);
   /// As keep_awake(), and the radio ignores wake strobes for `ignore_duration`.
   void join_wave(Duration duration, Duration ignore_duration);

@@ -92,14 +92,13 @@ const Neighbor* Handshake::record_candidate(NodeId id, std::int8_t snr_db,
   return neighbor;
 }
 
-void Handshake::send_required_hello(const Neighbor& neighbor) {
+void Handshake::send_required_hello(const Neighbor& neighbor, StrobeLength length) {
   if (!has_capacity(neighbor.id, LinkDemand::kRequired)) return;
   Peer& peer = peers_[neighbor.index];
   peer.demand = LinkDemand::kRequired;
   if (neighbor.sampled_at) peer.sampled_at = neighbor.sampled_at;
   // The margin for the drift of so old a phase is a whole sample interval.
-  send_hello(neighbor, peer.sampled_at.value_or(environment_.get_time() - 1h),
-             neighbor.quality.is_weak() ? StrobeLength::kLong : StrobeLength::kShort);
+  send_hello(neighbor, peer.sampled_at.value_or(environment_.get_time() - 1h), length);
 }
 
 void Handshake::handle_frame(const Frame& frame, std::int8_t snr_db, Instant received_at) {
@@ -128,7 +127,9 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   const bool is_known = existing != nullptr && peers_[existing->index].static_secret;
   if (is_known && get_suffix(certificate) != peers_[existing->index].certificate_suffix)
     return environment_.count_drop(DropReason::kBadCertificate);
-  if (!consume_budget(existing, snr_db)) return;
+  const bool is_tagged = is_known && has_hello_tag(*existing, peer_nonce, session_name) &&
+                         tagged_hello_budget_.try_consume_token(received_at);
+  if (!is_tagged && !consume_budget(existing, snr_db)) return;
   if (!is_known) {
     const auto static_secret = authenticate_certificate(id, certificate);
     if (!static_secret) return;
@@ -140,7 +141,8 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   peer.reserved_until = received_at + 4 * environment_.get_reply_timeout();
   const Hello hello{peer_nonce, links_.duty_cycle.decode_phase(phase_offset, received_at), epoch,
                     snr_db, demand != LinkDemand::kOptional && snr_db < kRobustSnrDb};
-  if (peer.is_answer_pending && peer_nonce != peer.pending_nonce) {
+  if (peer.is_answer_pending && peer_nonce != peer.pending_nonce &&
+      (!is_tagged || is_confirming(neighbor))) {
     peer.queued_hello = hello;
   } else {
     schedule_reply(neighbor, hello);
@@ -179,7 +181,8 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   if (is_reply && neighbor->has_session() && session_name == compute_session_name(*neighbor))
     return;
   Peer& peer = peers_[neighbor->index];
-  if (!peer.static_secret && is_reply && consume_budget(neighbor, snr_db)) {
+  if (!peer.static_secret && is_reply &&
+      (std::exchange(peer.is_solicited, false) || consume_budget(neighbor, snr_db))) {
     if (const auto static_secret = authenticate_certificate(neighbor->id, certificate))
       record_certificate(*neighbor, certificate, *static_secret);
   }
@@ -223,9 +226,16 @@ void Handshake::transmit_next(Instant now) {
   if (is_reply ? !peer.static_secret : !neighbor.has_session()) return finish_answer(neighbor);
   if (is_reply)
     peer.needs_weak_link = peer.needs_weak_link && weak_reply_budget_.try_consume_token(now);
-  links_.transmitter.send_handshake(
-      neighbor, is_reply ? build_reply(neighbor) : build_confirmation(neighbor), peer.sampled_at,
-      peer.is_weak_answer() ? StrobeLength::kLong : StrobeLength::kShort);
+  links_.transmitter.send_handshake(neighbor,
+                                    is_reply ? build_reply(neighbor) : build_confirmation(neighbor),
+                                    peer.sampled_at, choose_answer_length(neighbor));
+}
+
+StrobeLength Handshake::choose_answer_length(const Neighbor& neighbor) const {
+  const Peer& peer = peers_[neighbor.index];
+  if (!peer.is_weak_answer()) return StrobeLength::kShort;
+  return peer.epoch < statuses_.get_epoch() ? choose_key_strobe_length(neighbor)
+                                            : StrobeLength::kLong;
 }
 
 Burst Handshake::build_reply(const Neighbor& neighbor) {
@@ -275,6 +285,11 @@ void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> stro
                            StrobeLength length) {
   Peer& peer = peers_[neighbor.index];
   peer.is_solicited = true;
+  peer.is_required = peer.demand == LinkDemand::kRequired;
+  const Tag session_name = neighbor.has_session() || !peer.static_secret
+                               ? compute_session_name(neighbor)
+                               : compute_hello_tag(environment_.crypto, *peer.static_secret,
+                                                   {environment_.own_id, peer.own_nonce});
   FrameBuffer frame =
       encode_frame_header({FrameType::kHello, environment_.own_id, neighbor.id, kNoKeyId});
   Writer(frame)
@@ -282,7 +297,7 @@ void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> stro
       .write_bytes(encode_certificate(environment_.identity.certificate))
       .write_u8(to_underlying(peer.demand))
       .write_u16(links_.duty_cycle.encode_own_phase(peer.sampled_at))
-      .write_bytes(compute_session_name(neighbor))
+      .write_bytes(session_name)
       .write_u24(to_underlying(statuses_.get_epoch()));
   links_.transmitter.send_handshake(neighbor, Burst(std::span(&frame, 1)), strobe_at, length);
 }
@@ -356,13 +371,24 @@ Tag Handshake::compute_session_name(const Neighbor& neighbor) const {
                                 : Tag{};
 }
 
+bool Handshake::has_hello_tag(const Neighbor& sender, const HandshakeNonce& nonce,
+                              const Tag& tag) const {
+  const std::optional<SymmetricKey>& secret = peers_[sender.index].static_secret;
+  return secret && tag != Tag{} &&
+         is_equal_constant_time(
+             tag, compute_hello_tag(environment_.crypto, *secret, {sender.id, nonce}));
+}
+
 bool Handshake::consume_budget(const Neighbor* sender, std::int8_t snr_db) {
-  if (sender != nullptr && std::exchange(peers_[sender->index].is_solicited, false)) return true;
   const Instant now = environment_.get_time();
   const bool is_known = sender != nullptr && peers_[sender->index].static_secret;
   if (get_budget(snr_db).steps.try_consume_token(now) &&
       (is_known ? peers_[sender->index].reply_budget.try_consume_token(now)
                 : first_contact_budget_.try_consume_token(now))) {
+    return true;
+  }
+  if (sender != nullptr && !is_known && peers_[sender->index].is_required &&
+      flood_sampler_.draw_check(environment_)) {
     return true;
   }
   environment_.count_drop(DropReason::kRateLimited);

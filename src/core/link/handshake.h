@@ -15,6 +15,7 @@
 // See docs/links.md#handshake.
 #pragma once
 
+#include "core/link/flood_sampler.h"
 #include "core/link/hello_throttle.h"
 #include "core/link/link_keys.h"
 #include "core/link/links.h"
@@ -48,7 +49,7 @@ class Handshake final : public FrameSource {
   const Neighbor* record_candidate(NodeId id, std::int8_t snr_db,
                                    std::optional<Instant> sampled_at);
   /// Sends one hello now, if the table has room for the link. The Transmitter must be idle.
-  void send_required_hello(const Neighbor& neighbor);
+  void send_required_hello(const Neighbor& neighbor, StrobeLength length);
   /// True while the neighbour probably lacks the session that this node has started.
   bool is_confirming(const Neighbor& neighbor) const {
     const Peer& peer = peers_[neighbor.index];
@@ -56,6 +57,8 @@ class Handshake final : public FrameSource {
   }
   /// The caller has checked that the source is not revoked.
   void handle_frame(const Frame& frame, std::int8_t snr_db, Instant received_at);
+
+  void handle_state_change() { flood_sampler_.reset_budget(); }
 
   Instant get_transmit_deadline() const override { return schedule_.get_deadline(); }
   void transmit_next(Instant now) override;
@@ -104,8 +107,10 @@ class Handshake final : public FrameSource {
     /// A reply or confirmation is scheduled or being sent.
     bool is_answer_pending = false;
     LinkDemand demand = LinkDemand::kOptional;
-    /// The node has sent a hello, so one answer needs no budget, which a flood may have used up.
+    /// The node has sent a hello, so one reply needs no budget, which a flood may have used up.
     bool is_solicited = false;
+    /// That hello was for a key or a route, so a flood in the peer's name is sampled.
+    bool is_required = false;
     bool is_probable_replay = false;
     /// The peer's last hello or reply was weak, and the link is not optional.
     bool needs_weak_link = false;
@@ -118,6 +123,7 @@ class Handshake final : public FrameSource {
   void schedule_reply(const Neighbor& neighbor, const Hello& hello);
   /// Ends the attempts of a reply or confirmation, and answers the queued hello.
   void finish_answer(const Neighbor& neighbor);
+  StrobeLength choose_answer_length(const Neighbor& neighbor) const;
   Burst build_reply(const Neighbor& neighbor);
   Burst build_confirmation(Neighbor& neighbor);
   void send_hello(const Neighbor& neighbor, std::optional<Instant> strobe_at, StrobeLength length);
@@ -125,6 +131,7 @@ class Handshake final : public FrameSource {
   bool meets_snr_threshold(std::int8_t snr_db, LinkDemand demand) const;
   bool has_capacity(NodeId id, LinkDemand demand) const;
   Tag compute_session_name(const Neighbor& neighbor) const;
+  bool has_hello_tag(const Neighbor& sender, const HandshakeNonce& nonce, const Tag& tag) const;
   bool consume_budget(const Neighbor* sender, std::int8_t snr_db);
   static std::size_t get_signal_class(std::int8_t snr_db) {
     return static_cast<std::uint8_t>(snr_db) % kSignalClassCount;
@@ -149,6 +156,9 @@ class Handshake final : public FrameSource {
   /// Bounds the sum over all strengths, for a transmitter that sweeps its power.
   RateLimiter<kFirstContactRate> first_contact_budget_;
   RateLimiter<kWeakReplyRate> weak_reply_budget_;
+  /// Replies to hellos with a valid tag, which only a replay can use up.
+  RateLimiter<kKnownPeerReplyRate> tagged_hello_budget_;
+  FloodSampler flood_sampler_;
   Instant last_hello_at_{};
   HelloThrottle throttle_;
   unsigned unanswered_hello_count_ = 0;

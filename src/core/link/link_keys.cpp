@@ -36,6 +36,12 @@ Tag compute_handshake_tag(Crypto& crypto, const LinkSession& session, ByteView u
       session.pairwise_key, {to_bytes("fieldmesh8 link confirm"), unsigned_frame}));
 }
 
+Tag compute_hello_tag(Crypto& crypto, const SymmetricKey& static_secret,
+                      const HandshakeParty& sender) {
+  return take_prefix<Tag>(crypto.compute_prf(
+      static_secret, {to_bytes("fieldmesh8 link hello"), encode_node_id(sender.id), sender.nonce}));
+}
+
 SymmetricKey derive_traffic_key(Crypto& crypto, const SymmetricKey& pairwise_key,
                                 const SymmetricKey& epoch_key) {
   return take_prefix<SymmetricKey>(

@@ -27,6 +27,10 @@ LinkSession derive_link_session(Crypto& crypto, const SymmetricKey& static_secre
 /// Proves that the sender of a handshake frame, `unsigned_frame` so far, derived `session`.
 Tag compute_handshake_tag(Crypto& crypto, const LinkSession& session, ByteView unsigned_frame);
 
+/// Proves that `sender` has sent a hello with its nonce, although possibly long ago.
+Tag compute_hello_tag(Crypto& crypto, const SymmetricKey& static_secret,
+                      const HandshakeParty& sender);
+
 SymmetricKey derive_traffic_key(Crypto& crypto, const SymmetricKey& pairwise_key,
                                 const SymmetricKey& epoch_key);
 

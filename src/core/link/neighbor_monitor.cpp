@@ -249,6 +249,9 @@ void NeighborMonitor::handle_state_change() {
   epoch_hint_budget_ = {};
   offer_budget_ = {};
   probe_budget_ = {};
+  links_.transmitter.handle_state_change();
+  handshake_.handle_state_change();
+  has_searched_since_state_change_ = false;
 }
 
 void NeighborMonitor::handle_key_adoption() {
@@ -266,6 +269,7 @@ Instant NeighborMonitor::run_timers(Instant now) {
     sweep_at_ = now + kSweepInterval;
     sweep_links(now);
     probe_lost_bridge(now);
+    search_unknown_bridge(now);
   }
   if (now >= probe_at_) run_probe_timer(now);
   return std::min(sweep_at_, probe_at_);
@@ -291,7 +295,7 @@ void NeighborMonitor::sweep_links(Instant now) {
 void NeighborMonitor::transmit_next(Instant now) {
   if (now >= offer_at_) {
     offer_at_ = kNever;
-    return transmit_probe(links_.neighbors[offered_index_]);
+    return transmit_probe(links_.neighbors[offered_index_], StrobeLength::kSearch);
   }
   const NeighborIndex index = schedule_.pop_earliest();
   Neighbor& neighbor = links_.neighbors[index];

@@ -136,22 +136,29 @@ class NeighborMonitor final : public FrameSource {
   const Neighbor* find_or_add_candidate(const Candidate& candidate);
   bool lacks_required_key() const;
   void start_probes();
+  Duration draw_beacon_search_interval();
   void run_probe_timer(Instant now);
   std::optional<NeighborIndex> choose_probe_target();
   void transmit_next_probe();
-  void transmit_probe(Neighbor& neighbor);
+  /// `weak_length` applies to a weak link.
+  void transmit_probe(Neighbor& neighbor, StrobeLength weak_length);
   void record_probe_result(Neighbor& neighbor, const TransmitResult& result);
   /// Sends a status to a neighbour that has not been heard since the state changed, and that no
   /// other neighbour reaches. Beacons alone are too slow to find a lossy link that has healed.
   void probe_lost_bridge(Instant now);
+  /// Once in each state, a node at the end of a line searches for the neighbours that interference
+  /// has always hidden. They may have a pump of their own, and so lack nothing that they know of.
+  void search_unknown_bridge(Instant now);
 
   bool is_probe_due_ = false;
   bool is_sending_probe_ = false;
   bool has_route_ = true;  // So that the first set_has_route() after a boot starts probes.
   bool has_pump_failed_ = false;
+  bool has_searched_since_state_change_ = false;
   Instant sweep_at_{};
   Instant probe_at_ = kNever;
   Instant offer_at_ = kNever;
+  Instant beacon_search_at_ = kNever;
   NeighborSchedule schedule_;
   std::optional<NeighborIndex> uplink_index_;
   Environment& environment_;

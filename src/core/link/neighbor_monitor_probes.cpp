@@ -20,6 +20,10 @@ constexpr int kAcknowledgedProbeTokenCount = 12;
 constexpr unsigned kStrongLinkFailureWeight = 4;
 /// One probe in this many is a beacon, which also reaches the neighbours that the node never hears.
 constexpr std::size_t kProbesPerBeacon = 4;
+/// The mean time between two beacon searches of a node without a working link.
+constexpr Duration kBeaconSearchInterval = 6s;
+/// The most working links of a node at the end of a line, or on the ring around a dense layout.
+constexpr std::size_t kMaxEdgeLinkCount = 2;
 
 }  // namespace
 
@@ -78,14 +82,31 @@ void NeighborMonitor::start_probes() {
   if (probe_at_ != kNever) return;
   probe_at_ = std::max(now + kFirstProbeDelay, Instant{kWeakLinkDelay}) +
               environment_.draw_delay({}, kProbeInterval);
+  beacon_search_at_ = probe_at_ + draw_beacon_search_interval();
+}
+
+/// The nodes of a cut-off cluster share the searches.
+Duration NeighborMonitor::draw_beacon_search_interval() {
+  const auto link_count = static_cast<int>(links_.neighbors.count_working());
+  const Duration interval = kBeaconSearchInterval * (2 + link_count) / 2;
+  return environment_.draw_delay(interval / 2, interval * 3 / 2);
 }
 
 void NeighborMonitor::run_probe_timer(Instant now) {
   const bool lacks_key = lacks_required_key();
-  if (now >= probes_end_at_ || (has_route_ && !lacks_key)) {
+  const bool has_ended = now >= probes_end_at_ || (has_route_ && !lacks_key);
+  // A dense layout offers its links on the other control channel.
+  links_.duty_cycle.set_visits_often(!has_ended &&
+                                     links_.neighbors.count_working() <= kMaxEdgeLinkCount);
+  if (has_ended) {
     required_.clear();
     probe_at_ = kNever;
     return;
+  }
+  // Interference may keep every frame on kControlChannel from the neighbours.
+  if (now >= beacon_search_at_ && links_.scheduler.is_channel_clear()) {
+    beacon_search_at_ = now + draw_beacon_search_interval();
+    links_.transmitter.request_beacon_search();
   }
   // Congestion itself costs many nodes their routes, so those probes are rarer.
   const Duration interval = lacks_key ? kProbeInterval : 2 * kProbeInterval;
@@ -123,16 +144,17 @@ void NeighborMonitor::transmit_next_probe() {
       environment_.draw_index(kProbesPerBeacon) == 0) {
     return links_.neighbors.queue_event({.type = LinkEvent::Type::kSolicitation});
   }
-  if (index) transmit_probe(links_.neighbors[*index]);
+  if (index) transmit_probe(links_.neighbors[*index], StrobeLength::kLong);
 }
 
-void NeighborMonitor::transmit_probe(Neighbor& neighbor) {
+void NeighborMonitor::transmit_probe(Neighbor& neighbor, StrobeLength weak_length) {
   if (neighbor.id == kNoNode) return;
   is_sending_probe_ = true;
+  const StrobeLength length = neighbor.quality.is_weak() ? weak_length : StrobeLength::kShort;
   if (neighbor.has_session() && !unanswered_.contains(neighbor.index)) {
-    links_.transmitter.send_probe(neighbor, statuses_.seal_statuses(neighbor, true));
+    links_.transmitter.send_probe(neighbor, statuses_.seal_statuses(neighbor, true), length);
   } else {
-    handshake_.send_required_hello(neighbor);
+    handshake_.send_required_hello(neighbor, length);
   }
 }
 
@@ -178,6 +200,17 @@ void NeighborMonitor::probe_lost_bridge(Instant now) {
     return environment_.draw_index(links_.neighbors[candidate].quality.get_cost());
   });
   if (index) schedule_status(*index);
+}
+
+void NeighborMonitor::search_unknown_bridge(Instant now) {
+  // By then the confirmations have passed.
+  if (!state_changed_at_ || has_searched_since_state_change_ ||
+      now - *state_changed_at_ < kBeaconInterval || links_.duty_cycle.is_mesh_awake(now)) {
+    return;
+  }
+  has_searched_since_state_change_ = true;
+  if (links_.neighbors.count_working() <= kMaxEdgeLinkCount)
+    links_.transmitter.request_beacon_search();
 }
 
 }  // namespace fieldmesh

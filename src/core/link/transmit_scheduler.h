@@ -87,6 +87,8 @@ class TransmitScheduler {
   [[nodiscard]] bool draw_response(std::uint8_t sender_density, unsigned weight) const;
   /// How long queues hold a frame back on a congested channel; zero on a quiet one.
   Duration get_queueing_delay() const { return channel_.get_delay(); }
+  /// True if hardly any recent access has found the control channel busy.
+  bool is_channel_clear() const { return channel_.is_clear(); }
   /// True if most failures are collisions, so that a repair would only cause more of them.
   bool is_congested() const { return channel_.is_congested(); }
   /// True if the congestion has lasted, so that the neighbours measure it too.

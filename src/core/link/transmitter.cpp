@@ -42,19 +42,21 @@ TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
 void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow,
                                Direction direction) {
   TransmitRequest request = build_unicast_request(neighbor, frames, flow, direction);
+  const FrameType type{frames[0][0]};
+  StrobeLength length = StrobeLength::kShort;
   if (neighbor.quality.is_weak() &&
       neighbor.quality.get_failure_count() >= kLongSeriesFailureCount &&
-      classify_frame(neighbor, FrameType{frames[0][0]}) == TrafficClass::kKey) {
-    extend_strobe(request);
+      classify_frame(neighbor, type) == TrafficClass::kKey) {
+    length =
+        type == FrameType::kOrderChunk ? choose_key_strobe_length(neighbor) : StrobeLength::kLong;
   }
-  start_unicast(neighbor, request);
+  start_unicast(neighbor, request, length);
 }
 
-void Transmitter::send_probe(const Neighbor& neighbor, const Burst& frames) {
+void Transmitter::send_probe(const Neighbor& neighbor, const Burst& frames, StrobeLength length) {
   TransmitRequest request =
       build_unicast_request(neighbor, frames, kControlFlow, Direction::kNotDownward);
-  if (neighbor.quality.is_weak()) extend_strobe(request);
-  start_unicast(neighbor, request);
+  start_unicast(neighbor, request, length);
 }
 
 void Transmitter::extend_strobe(TransmitRequest& request) const {
@@ -81,8 +83,7 @@ void Transmitter::send_handshake(const Neighbor& neighbor, const Burst& frames,
   TransmitRequest request = build_request(neighbor, frames);
   duty_cycle_.aim_handshake(neighbor, sampled_at, request);
   raise_attempt_count(request);
-  if (length == StrobeLength::kLong) extend_strobe(request);
-  start_unicast(neighbor, request);
+  start_unicast(neighbor, request, length);
 }
 
 void Transmitter::send_unicast(const Neighbor& neighbor, const FrameBuffer& frame) {
@@ -118,6 +119,7 @@ void Transmitter::send_broadcast(const Burst& frames, BroadcastMode mode) {
                           .max_attempt_count = kBroadcastAttemptCount};
   duty_cycle_.aim_broadcast(mode, request);
   channels_.draw_data_channels(request);
+  if (mode >= BroadcastMode::kAllInPhase) channels_.choose_beacon_channel(request);
   if (request.strobe_duration == Duration{}) request.channel = kControlChannel;
   start_transmit(request);
 }
@@ -136,7 +138,11 @@ void Transmitter::withdraw_keyed_frames() {
     cancel_transmit();
 }
 
-void Transmitter::start_unicast(const Neighbor& neighbor, TransmitRequest& request) {
+void Transmitter::start_unicast(const Neighbor& neighbor, TransmitRequest& request,
+                                StrobeLength length) {
+  if (length == StrobeLength::kSearch && channels_.try_search_weak_link(request))
+    return start_transmit(request);
+  if (length != StrobeLength::kShort) extend_strobe(request);
   const Instant now = environment_.get_time();
   // Beacons are deferred while a rotation's fronts pass, which a search would miss.
   const bool is_awake = now < neighbor.awake_until || duty_cycle_.is_mesh_awake(now) ||
@@ -155,6 +161,11 @@ void Transmitter::start_transmit(TransmitRequest& request) {
   radio_.start_transmit(request);
 }
 
+void Transmitter::request_beacon_search() {
+  if (channels_.try_request_beacon_search())
+    neighbors_.queue_event({.type = LinkEvent::Type::kSolicitation});
+}
+
 void Transmitter::cancel_transmit() {
   if (!is_idle()) radio_.cancel_transmit();
 }
@@ -163,6 +174,7 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   Neighbor* neighbor = neighbors_.find_neighbor(destination_);
   scheduler_.record_result(result);
   channels_.record_result(neighbor, result);
+  if (channels_.is_control_channel_failing()) request_beacon_search();
   duty_cycle_.update_sample_window();
   if (is_frozen(frame_type_) && destination_ != kNoNode)
     needs_visit_search_ = !result.answered_at && !result.used_alternate_control;

@@ -10,7 +10,16 @@ namespace fieldmesh {
 enum class StrobeLength : std::uint8_t {
   kShort,
   kLong,  // For a weak link into a congested neighbourhood, where 1 strobe in 30 may be answered.
+  /// As kLong, for a neighbour that is behind. See ChannelSelector::try_search_weak_link().
+  kSearch,
 };
+
+/// For the repeated frames that bring a key over a weak link. Searches alone would congest their
+/// channel, so they take every second attempt.
+inline StrobeLength choose_key_strobe_length(const Neighbor& neighbor) {
+  return neighbor.quality.get_failure_count() % 2 == 1 ? StrobeLength::kSearch
+                                                       : StrobeLength::kLong;
+}
 
 enum class Direction : std::uint8_t {
   kNotDownward,
@@ -34,8 +43,7 @@ class Transmitter {
   void send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow = kControlFlow,
                     Direction direction = Direction::kNotDownward);
   void send_unicast(const Neighbor& neighbor, const FrameBuffer& frame);
-  /// As send_unicast(), with StrobeLength::kLong on a weak link.
-  void send_probe(const Neighbor& neighbor, const Burst& frames);
+  void send_probe(const Neighbor& neighbor, const Burst& frames, StrobeLength length);
   /// Aims at `sampled_at`, even for a pump, so that the frame's arrival is a reference for phases.
   void send_handshake(const Neighbor& neighbor, const Burst& frames,
                       std::optional<Instant> sampled_at,
@@ -46,6 +54,10 @@ class Transmitter {
   void send_broadcast(const FrameBuffer& frame, BroadcastMode mode);
   /// Repeats `frame`, a kWake, until every neighbour has sampled.
   void send_wake_strobe(FrameBuffer frame, Duration duration);
+  /// Causes a beacon that reaches every radio in range on kAlternateControlChannel, if
+  /// ChannelSelector::try_request_beacon_search() allows it.
+  void request_beacon_search();
+  void handle_state_change() { channels_.handle_state_change(); }
   void cancel_transmit();
   /// Cancels all but the frames that stay valid in any later state: wake strobes and orders.
   void withdraw_keyed_frames();
@@ -57,7 +69,7 @@ class Transmitter {
   TransmitRequest build_unicast_request(const Neighbor& neighbor, const Burst& frames, Flow flow,
                                         Direction direction);
   void extend_strobe(TransmitRequest& request) const;
-  void start_unicast(const Neighbor& neighbor, TransmitRequest& request);
+  void start_unicast(const Neighbor& neighbor, TransmitRequest& request, StrobeLength length);
   void start_transmit(TransmitRequest& request);
 
   Environment& environment_;

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kBothChannelsTime = 100s;
 /// A single exchange is usually a search that has outlasted a long loss burst.
 constexpr Duration kFirstExchangeTime = 3s;
+/// For the retries, handshakes and queries that follow a broadcast search.
+constexpr Duration kSearchAnswerTime = 6s;
 constexpr Duration kJamTime = 4s;
 constexpr Duration kMeasurementInterval = 30ms;
 constexpr Duration kPollingTime = 200ms;
@@ -45,6 +47,12 @@ void ChannelHopper::record_tone(std::uint8_t channel) {
 void ChannelHopper::record_jammed_neighbor() {
   jammed_neighbor_until_ = context_.phy.get_time() + kBothChannelsTime;
   use_both_channels(kBothChannelsTime);
+}
+
+void ChannelHopper::record_broadcast_search() {
+  jammed_neighbor_until_ =
+      std::max(jammed_neighbor_until_, context_.phy.get_time() + kSearchAnswerTime);
+  use_both_channels(kSearchAnswerTime);
 }
 
 void ChannelHopper::record_exchange(std::uint8_t channel) {

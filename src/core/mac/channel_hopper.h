@@ -35,10 +35,12 @@ class ChannelHopper {
   /// Returns true if a measurement of `channel` is due, which the caller then takes. Their even
   /// spacing makes the rate of tones show the share of the time that tones last.
   [[nodiscard]] bool try_start_measurement(std::uint8_t channel);
-  /// Such a measurement has found a tone.
+  /// Such a measurement has found a tone, or bursts of interference.
   void record_tone(std::uint8_t channel);
   /// A neighbour's strobe says that its kControlChannel is jammed.
   void record_jammed_neighbor();
+  /// This radio or a neighbour strobes a broadcast for the rare visits of all radios in range.
+  void record_broadcast_search();
   /// A strobe on `channel` was answered, by this radio or for it.
   void record_exchange(std::uint8_t channel);
 
@@ -70,6 +72,7 @@ class ChannelHopper {
   /// The start of the next visit's window, or of the latest part of the current visit.
   RadioInstant window_start_{};
   RadioInstant both_channels_until_{};
+  /// The end of InterferenceLevel::kNearby.
   RadioInstant jammed_neighbor_until_{};
   /// The latest exchange, if it was on kAlternateControlChannel.
   RadioInstant alternate_exchange_time_ = RadioInstant::min();

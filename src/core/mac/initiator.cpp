@@ -20,6 +20,7 @@ void Initiator::start_request(const TransmitRequest& request) {
   is_cancelled_ = has_sampled_channel_ = false;
   attempt_count_ = 0;
   data_channel_ = request.channel;
+  if (is_broadcast_search()) hopper_.record_broadcast_search();
   schedule_attempt();
 }
 
@@ -113,7 +114,7 @@ void Initiator::schedule_attempt() {
   if (std::optional<PeriodicSchedule> schedule = request_->start) {
     if (has_second_channel_) {
       schedule->anchor -= get_strobe_duration(kAlternateControlChannel);
-    } else if (control_channel_ == kAlternateControlChannel) {
+    } else if (control_channel_ == kAlternateControlChannel && !is_broadcast()) {
       schedule->anchor -= context_.profile.get_visit_offset();
     }
     const Duration lead_time = context_.is_listening_continuously() ? Duration{} : kWakeUpLeadTime;
@@ -128,7 +129,7 @@ void Initiator::schedule_attempt() {
 
 void Initiator::choose_channels() {
   const bool is_wake = FrameType{request_->frames[0][0]} == FrameType::kWake;
-  has_second_channel_ = is_broadcast() && hopper_.uses_both_channels();
+  has_second_channel_ = is_broadcast() && !is_broadcast_search() && hopper_.uses_both_channels();
   if (has_second_channel_ && data_channel_ == kControlChannel)
     data_channel_ = request_->fallback_channel;
   if (data_channel_ == kControlChannel && !is_wake) {
@@ -166,6 +167,9 @@ void Initiator::access_channel() {
     phase_end_ = context_.phy.get_time() + request_->strobe_duration;
     return set_timer(std::max(context_.phy.get_time(), context_.get_last_transmission().end_time));
   }
+  // If its channel is jammed, a search must not occupy the other one.
+  if (is_broadcast_search() && control_channel_ != kAlternateControlChannel)
+    return finish_request(TransmitStatus::kChannelBusy);
   // A jam may be detected during a long backoff.
   if (busy_count_ > 0 && data_channel_ != kControlChannel && hopper_.is_avoided(control_channel_))
     return schedule_attempt();

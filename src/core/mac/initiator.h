@@ -73,6 +73,7 @@ class Initiator {
   void end_commitment();
 
   bool is_broadcast() const { return request_->destination == kNoNode; }
+  bool is_broadcast_search() const { return is_broadcast() && request_->prefers_alternate_control; }
   bool has_short_gaps() const;
   /// True if the broadcast strobes follow each other without a gap or carrier sense.
   bool is_gapless() const;

@@ -64,7 +64,12 @@ void Mac::dispatch_frame(const Reception& reception, bool is_addressed) {
       hopper_.record_exchange(reception.channel);
       break;
     case FrameKind::kBroadcastStrobe:
-      responder_.handle_broadcast_strobe(reception.frame);
+      if (reception.channel == kAlternateControlChannel &&
+          reception.frame.countdown > kMaxCountdown) {
+        hopper_.record_broadcast_search();  // A frequent visit meets one of the last strobes.
+      } else {
+        responder_.handle_broadcast_strobe(reception.frame);
+      }
       if (reception.frame.is_sender_jammed) hopper_.record_jammed_neighbor();
       if (!reception.frame.has_short_gap) break;
       if (context_.profile.has_energy_samples() && reception.channel == kControlChannel) {

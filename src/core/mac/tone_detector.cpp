@@ -22,6 +22,7 @@ constexpr int kHoldFrameTimes = 240;
 }  // namespace
 
 void ToneDetector::handle_carrier() {
+  end_gap();
   // The node's own budget has paid for this hold.
   if (context_.has_joined_wave() && std::exchange(held_until_, {}) > context_.phy.get_time())
     hold_budget_.refund_tokens(1);
@@ -70,6 +71,8 @@ bool ToneDetector::is_free_scan_due() const {
 }
 
 void ToneDetector::start_check(bool is_measurement) {
+  remaining_check_count_ = 0;
+  has_gap_ = false;
   is_measurement_ = is_measurement;
   channel_ = context_.get_control_channel();
   if (!can_scan() && !is_measurement) return;
@@ -94,8 +97,18 @@ void ToneDetector::handle_timer(bool can_leave) {
       is_within_guard_time(lock_end_,
                            previous_end + profile.get_airtime(get_gapless_strobe_bytes(profile)));
   if (follows_strobes || responder_.is_dwelling() || context_.get_control_channel() != channel_ ||
-      phy.get_time() < phy.get_ready_time() || !phy.is_carrier_busy()) {
+      phy.get_time() < phy.get_ready_time()) {
     remaining_check_count_ = 0;
+  } else if (!phy.is_carrier_busy()) {
+    has_gap_ = true;
+    if (!is_measurement_ || lock_end_ >= check_started_at_) {
+      remaining_check_count_ = 0;
+    } else if (--remaining_check_count_ > 0) {
+      phy.set_timer(PhyTimer::kToneCheck, phy.get_time() + profile.turnaround);
+      phy.keep_awake(phy.get_time() + profile.turnaround);
+    }
+  } else if (has_gap_) {
+    end_gap();
   } else if (--remaining_check_count_ > 0 && !is_early_tone()) {
     schedule_check();
   } else {
@@ -104,6 +117,16 @@ void ToneDetector::handle_timer(bool can_leave) {
     if (!can_scan()) return;
     record_tone();
     if (can_leave) start_scan();
+  }
+}
+
+void ToneDetector::end_gap() {
+  if (!has_gap_ || remaining_check_count_ == 0) return;
+  cancel_check();
+  const Phy& phy = context_.phy;
+  if (phy.get_lock_end() < check_started_at_ && phy.get_ready_time() <= check_started_at_ &&
+      context_.get_control_channel() == channel_) {
+    hopper_.record_tone(channel_);
   }
 }
 

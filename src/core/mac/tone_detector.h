@@ -3,6 +3,9 @@
 // All nodes behind the front of a wave strobe at once, so their frames on the control channel
 // cannot be decoded. But only they keep that channel busy without a gap. Each sender also puts a
 // short copy on the wake channel once per long frame, where so little airtime rarely collides.
+//
+// The same checks find interference in short bursts: energy that starts while the radio listens,
+// and that it cannot lock on to, is no frame.
 #pragma once
 
 #include "core/mac/channel_hopper.h"
@@ -15,7 +18,7 @@ class ToneDetector {
   ToneDetector(MacContext& context, Responder& responder, ChannelHopper& hopper)
       : context_(context), responder_(responder), hopper_(hopper) {}
 
-  bool is_checking() const { return remaining_check_count_ > 0; }
+  bool is_checking() const { return remaining_check_count_ > 0 && !has_gap_; }
   /// The radio listens on a control channel, and has found the carrier busy.
   void handle_carrier();
   /// Calls handle_carrier() if the carrier is busy. Outside a sample, that raises no interrupt.
@@ -31,6 +34,8 @@ class ToneDetector {
   bool is_free_scan_due() const;
   void start_check(bool is_measurement);
   bool is_early_tone() const;
+  /// The carrier is busy. After a gap, that ends the measurement.
+  void end_gap();
   void record_tone();
   void start_scan();
   void schedule_check();
@@ -41,6 +46,8 @@ class ToneDetector {
   std::uint8_t remaining_check_count_ = 0;
   /// The current check is one of ChannelHopper::try_start_measurement().
   bool is_measurement_ = false;
+  /// The carrier has become clear during that measurement, which now waits for another burst.
+  bool has_gap_ = false;
   /// The control channel of the current check.
   std::uint8_t channel_ = kControlChannel;
   /// The scans of the current tone, which alternate between the wake channels.

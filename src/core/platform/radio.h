@@ -50,6 +50,10 @@ inline constexpr std::size_t kPreambleBytes = 8;
 /// Every version of the protocol visits kAlternateControlChannel at least this often: 0.005 mA.
 inline constexpr Duration kMaxVisitInterval = 590ms;
 
+/// Exceeds the countdown of a broadcast on both control channels. Over a longer one, the drift of
+/// two clocks can exceed kGuardTime.
+inline constexpr Duration kMaxCountdown = 140ms;
+
 /// A timer that spans a sleep runs on a 32,768 Hz crystal. This is its tick, rounded up.
 inline constexpr Duration kSleepTimerTick = 31us;
 /// How early or late a radio may report a reception.
@@ -171,8 +175,8 @@ struct ListenSettings {
   FlowMask refused_flows = 0;
   /// From this instant, lasting energy on the control channel starts a scan of kWakeChannel.
   Instant detect_tones_from = kNever;
-  /// Between visits to kAlternateControlChannel without interference: a multiple of
-  /// `base_interval`. If it is zero, the radio never uses that channel unasked.
+  /// Between visits to kAlternateControlChannel without interference: a multiple or a
+  /// divisor of `base_interval`. If it is zero, the radio never uses that channel unasked.
   Duration visit_interval{};
 
   bool has_samples() const { return samples.interval > 0us && sample_window > 0us; }
@@ -190,6 +194,8 @@ struct TransmitRequest {
   std::uint8_t fallback_channel = kControlChannel;
   /// A unicast strobes on kAlternateControlChannel. The radio overrides this choice if it finds
   /// exactly one of the two jammed. On that channel, `start` is moved to the visit.
+  /// A broadcast is then a search: its sender and each radio that hears a countdown above
+  /// kMaxCountdown assume interference nearby for a few seconds.
   bool prefers_alternate_control = false;
   Flow flow = kControlFlow;
   /// If set, each attempt starts at the next instant of this schedule. The radio keeps receiving

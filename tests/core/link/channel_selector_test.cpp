@@ -32,6 +32,17 @@ class ChannelSelectorTest : public testing::Test {
     }
   }
 
+  /// Unicasts on kControlChannel for 20 s, of which one in `answer_period` is answered.
+  void record_control_unicasts(int answer_period, bool was_channel_busy = false) {
+    for (int count = 1; count <= 200; ++count) {
+      TransmitResult result{.status = TransmitStatus::kNoAcknowledgement,
+                            .was_channel_busy = was_channel_busy};
+      if (count % answer_period == 0) result.answered_at = Instant{};
+      selector.record_result(&neighbor, result);
+      mesh.run_for(100ms);
+    }
+  }
+
   TestMesh mesh;
   Environment& environment = mesh.add_device<ScriptedDevice>(NodeId{2}).get_environment();
   TransmitScheduler scheduler{environment};
@@ -50,6 +61,30 @@ TEST_F(ChannelSelectorTest, LinkStaysOnTheAlternateChannelNearAJam) {
   record_alternate_answers(InterferenceLevel::kNearby);
   mesh.run_for(30s);
   EXPECT_TRUE(build_request().prefers_alternate_control);
+}
+
+TEST_F(ChannelSelectorTest, ControlChannelFailsOnlyIfNoCollisionExplainsTheFailures) {
+  record_control_unicasts(3);
+  EXPECT_FALSE(selector.is_control_channel_failing());
+  record_control_unicasts(1000, /*was_channel_busy=*/true);
+  EXPECT_FALSE(selector.is_control_channel_failing());
+  record_control_unicasts(1000);
+  EXPECT_TRUE(selector.is_control_channel_failing());
+}
+
+TEST_F(ChannelSelectorTest, BeaconSearchesHaveABudgetInEachState) {
+  const auto count_searches = [this] {
+    int search_count = 0;
+    for (int count = 0; count < 100; ++count) {
+      TransmitRequest request;
+      if (selector.try_request_beacon_search()) selector.choose_beacon_channel(request);
+      if (request.strobe_duration > kMaxVisitInterval) ++search_count;
+    }
+    return search_count;
+  };
+  EXPECT_EQ(count_searches(), 10);
+  selector.handle_state_change();
+  EXPECT_EQ(count_searches(), 10);
 }
 
 TEST_F(ChannelSelectorTest, JammedNodeSearchesOnlyIfTheChannelIsNotCongested) {

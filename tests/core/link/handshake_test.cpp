@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
 #include "harness/adversary/handshake_frames.h"
@@ -147,6 +147,21 @@ TEST_F(HandshakeTest, FloodThatSweepsItsPowerCausesOneSignatureCheckASecond) {
     mesh.run_for(20ms);
   }
   EXPECT_LE(mesh.crypto.get_public_key_operation_count(), kFirstContactRate.burst_count + 100U);
+}
+
+TEST_F(HandshakeTest, FloodInARequiredNameCausesBoundedWork) {
+  drop_frames(FrameType::kHello);
+  run_handshake();
+  const auto count_operations = [&](Duration duration) {
+    const std::size_t start_count = mesh.crypto.get_public_key_operation_count();
+    for (; duration > 0s; duration -= 10ms) {
+      first.receive_frame(harness::encode_hello({.id = second.id}, first.id, {1}));
+      mesh.run_for(10ms);
+    }
+    return mesh.crypto.get_public_key_operation_count() - start_count;
+  };
+  EXPECT_THAT(count_operations(100s), testing::AllOf(testing::Gt(900U), testing::Lt(1200U)));
+  EXPECT_LT(count_operations(100s), 250U);
 }
 
 TEST_F(HandshakeTest, ForgedCertificatesInAKnownNameUseNoBudget) {

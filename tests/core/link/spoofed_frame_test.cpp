@@ -55,8 +55,7 @@ TEST_F(SpoofedHelloTest, DoesNotDisplaceAPendingConfirmation) {
   expect_session();
 }
 
-// An open issue, which test_known_issues_routing.py runs.
-TEST(SpoofedHelloFlood, DISABLED_OnlyNewNeighborBringsTheKeyWithinTheDeadline) {
+TEST(SpoofedHelloFlood, OnlyNewNeighborBringsTheKeyWithinTheDeadline) {
   TestMesh mesh;
   auto& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
   auto& controller = mesh.add_device<NodeDevice>(NodeId{2});
@@ -76,6 +75,38 @@ TEST(SpoofedHelloFlood, DISABLED_OnlyNewNeighborBringsTheKeyWithinTheDeadline) {
   EXPECT_EQ(controller.get_status().key_commitment, pump.get_status().key_commitment)
       << "the flood has blocked the handshake";
 }
+
+/// Whether the forged hellos carry the genuine certificate of the node that they name.
+class SteadyHelloFloodTest : public testing::TestWithParam<bool> {};
+
+TEST_P(SteadyHelloFloodTest, OnlyNewNeighborBringsTheKeyWithinTheDeadline) {
+  TestMesh mesh;
+  auto& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  auto& controller = mesh.add_device<NodeDevice>(NodeId{2});
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{100})));
+  std::uint32_t hello_count = 0;
+  const auto deliver_hello = [&](const NodeDevice& source, NodeDevice& receiver) {
+    const Certificate certificate =
+        GetParam() ? source.identity.certificate : Certificate{.id = source.id};
+    HandshakeNonce nonce{};
+    std::ranges::copy(encode_integer<4>(++hello_count), nonce.begin());
+    receiver.receive_frame(harness::encode_hello(certificate, receiver.id, nonce));
+  };
+  // 330 hellos a second take a fifth of the airtime of gfsk-2m.
+  const auto run_flood = [&](Duration duration) {
+    for (; duration > 0s; duration -= 6ms) {
+      deliver_hello(pump, controller);
+      deliver_hello(controller, pump);
+      mesh.run_for(6ms);
+    }
+  };
+  run_flood(30s);
+  mesh.connect_devices(pump.id, controller.id);
+  run_flood(60s);
+  EXPECT_EQ(controller.get_status().key_commitment, pump.get_status().key_commitment);
+}
+
+INSTANTIATE_TEST_SUITE_P(Certificates, SteadyHelloFloodTest, testing::Bool());
 
 TEST(SpoofedBeacon, FalseSamplePhaseCostsOneAttempt) {
   TestMesh mesh;

@@ -1,6 +1,7 @@
 // The mesh beside interference and beside another network.
 #include <gmock/gmock.h>
 
+#include "harness/random_scenario.h"
 #include "support/simulated_mesh.h"
 
 namespace fieldmesh::harness {
@@ -69,17 +70,16 @@ TEST(InterferenceTest, MeshLeavesTheAlternateChannelAfterTheInterferenceEnds) {
   mesh.simulation.run_until(20s);
   EXPECT_GT(frame_count, 1000U);
   mesh.simulation.run_until(900s);
-  frame_count = 0;
-  // Loss bursts cause a few such broadcasts, of 66 strobes each, so one minute is too short.
-  mesh.simulation.run_until(900s + 10min);
-  EXPECT_LT(frame_count, 10 * 500U);
+  for (auto end_time = 960s; end_time <= 900s + 10min; end_time += 1min) {
+    frame_count = 0;
+    mesh.simulation.run_until(end_time);
+    EXPECT_LT(frame_count, 500U) << "in the minute before " << end_time.count() << " s";
+  }
 }
 
 TEST(InterferenceTest, RestartedNodeFindsItsNeighborUnderInterferenceThatItCannotSense) {
-  // The link has about 14 dB. On a few seeds it is so weak that no beacon ever crosses it.
-  constexpr int kSeedCount = 40;
-  int adopted_count = 0;
-  for (int seed = 1; seed <= kSeedCount; ++seed) {
+  // The link has about 14 dB. On a few seeds it is so weak that no beacon crosses it on channel 0.
+  for (int seed = 1; seed <= 40; ++seed) {
     SimulatedMesh mesh(fmt::format("seed = {}\n{}", seed, R"(
       warmup_s = 60
       duration_s = 120
@@ -89,10 +89,76 @@ TEST(InterferenceTest, RestartedNodeFindsItsNeighborUnderInterferenceThatItCanno
         { at_s = 2, action = "interfere", rect = [-99, -99, 299, 99], channels = [0], snr_db = 7 },
         { at_s = 5, action = "rotate", via = [1] },
         { at_s = 10, action = "restart", nodes = [3] }])"));
-    mesh.simulation.run_until(120s);
-    if (mesh.get_status(NodeId{3}).state.epoch == Epoch{1}) ++adopted_count;
+    mesh.simulation.run_until(10s + 60s);
+    EXPECT_EQ(mesh.get_status(NodeId{3}).key_commitment, mesh.get_status(NodeId{1}).key_commitment)
+        << "seed " << seed;
   }
-  EXPECT_GE(adopted_count, kSeedCount * 3 / 4);
+}
+
+TEST(InterferenceTest, RotationCrossesALinkThatInterferenceHasAlwaysHidden) {
+  // Each side has its own pump, so no node lacks a route.
+  for (int seed = 1; seed <= 20; ++seed) {
+    SimulatedMesh mesh(fmt::format("seed = {}\n{}", seed, R"(
+      warmup_s = 60
+      duration_s = 80
+      field.nodes = [[1, "pump", -80, 0], [2, "pump", 280, 0], [3, "controller", 0, 0, 1],
+                     [4, "controller", 200, 0, 2]]
+      event = [
+        { at_s = -60, action = "interfere", rect = [-99, -99, 299, 99], channels = [0], snr_db = 7 },
+        { at_s = 5, action = "rotate", via = [1] }])"));
+    EXPECT_THAT(mesh.run_and_check().violations, IsEmpty()) << "seed " << seed;
+  }
+}
+
+/// 50 nodes on oqpsk-250k, all under bursts of 0.2 ms on channels 0 to 3.
+std::string build_burst_scenario(std::string_view power, double duty, std::string_view tables) {
+  return fmt::format(R"(
+    warmup_s = 30
+    duration_s = 90
+    drain_s = 120
+    field = {{ node_count = 50, width_m = 1500, height_m = 450 }}
+    radio = {{ profile = "oqpsk-250k", power = "{}" }}
+    traffic = {{ commands_per_s = 0.1 }}
+    [[event]]
+    at_s = 1
+    action = "interfere"
+    rect = [0, 0, 1500, 450]
+    channels = [0, 1, 2, 3]
+    snr_db = 20
+    duty = {}
+    burst_ms = 0.2
+    {})",
+                     power, duty, tables);
+}
+
+TEST(InterferenceTest, ReadingsPassShortBurstsThatLookLikeCongestion) {
+  const Outcome outcome = SimulatedMesh(build_burst_scenario("always_on", 0.6, "")).run_and_check();
+  const auto& readings = outcome.report["readings"];
+  EXPECT_EQ(readings["delivered"], readings["sent"]);
+  EXPECT_LT(readings["latency_s"]["p50"], 30);
+}
+
+/// The power mode, and the share of the time that the bursts take.
+class ShortBurstTest : public testing::TestWithParam<std::tuple<std::string_view, double>> {};
+
+TEST_P(ShortBurstTest, RotationCrossesTheField) {
+  const auto [power, duty] = GetParam();
+  const Outcome outcome =
+      SimulatedMesh(
+          build_burst_scenario(power, duty,
+                               "[[event]]\nat_s = 5\naction = 'rotate'\nvia = { near = [0, 0] }"))
+          .run_and_check();
+  EXPECT_THAT(outcome.violations, IsEmpty());
+  EXPECT_LT(outcome.report["rotations"][0]["adoption_s"]["max"], 15);
+}
+
+INSTANTIATE_TEST_SUITE_P(Duties, ShortBurstTest,
+                         testing::Combine(testing::Values("low", "always_on"),
+                                          testing::Values(0.45, 0.6)));
+
+TEST(InterferenceTest, MessagesPassInterferenceThatIsTooWeakToSense) {
+  const Scenario scenario = take_value_or_throw(parse_scenario(generate_random_scenario(5302319)));
+  EXPECT_THAT(SimulatedMesh(scenario).run_and_check().violations, IsEmpty());
 }
 
 TEST(FalseWakeTest, AttackersAtEveryTenthNodeDoNotSlowTheWave) {
