@@ -164,15 +164,22 @@ Result<> run_up(const UpOptions& options, Output& output) {
   std::this_thread::sleep_for(1s);
 
   nlohmann::ordered_json nodes;
+  std::vector<NodeId> stopped_ids;
   for (const SandboxNode& node : config.nodes) {
+    if (node.is_stopped) stopped_ids.push_back(node.id);
     nodes.push_back({{"node", node.id},
+                     {"running", !node.is_stopped},
                      {"role", get_role_name(node.role)},
                      {"socket", directory.get_socket_path(node.id).native()}});
   }
+  const std::string stopped_note =
+      stopped_ids.empty() ? ""
+                          : fmt::format(" Stopped until `fieldmesh cluster start`: {}.",
+                                        fmt::join(stopped_ids, ", "));
   output.print_result({{"directory", options.root.native()}, {"nodes", nodes}},
-                      fmt::format("A mesh of {} nodes is running in {}. Commands to try:\n\n{}",
-                                  config.nodes.size(), options.root.native(),
-                                  format_suggestions(directory, config)));
+                      fmt::format("A mesh of {} nodes is running in {}.{} Commands to try:\n\n{}",
+                                  config.nodes.size() - stopped_ids.size(), options.root.native(),
+                                  stopped_note, format_suggestions(directory, config)));
   return {};
 }
 

@@ -80,6 +80,15 @@ def test_provisioned_mesh_is_cut_healed_extended_and_resumed(run_command, tmp_pa
     assert "first" in inbox and "second" in inbox
 
 
+def test_up_counts_no_stopped_node_as_running(run_command):
+    run_command("cluster up --node-count 3")
+    run_command("cluster stop 3")
+    run_command("cluster down")
+    summary = run_command("cluster up").stdout.splitlines()[0]
+    assert "2 nodes" in summary and "`fieldmesh cluster start`: 3." in summary
+    assert [node["running"] for node in get_nodes(run_command).values()] == [True, True, False]
+
+
 def test_invalid_requests_change_nothing(run_command, tmp_path):
     run_command("cluster up --node-count 3")
     config = (tmp_path / "mesh/cluster.json").read_text()
