@@ -5,10 +5,9 @@
 
 #include "authority/authority_store.h"
 #include "authority/site_registry.h"
+#include "host/site_list_path.h"
 
 namespace fieldmesh {
-
-inline constexpr std::string_view kSiteListFileName = "sites.json";
 
 using ProgressCallback = std::function<void(std::size_t done_count, std::size_t total_count)>;
 

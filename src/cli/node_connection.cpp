@@ -3,8 +3,8 @@
 #include <set>
 #include <thread>
 
-#include "authority/identity_export.h"
 #include "host/site_list.h"
+#include "host/site_list_path.h"
 
 namespace fieldmesh {
 namespace {
@@ -12,8 +12,6 @@ namespace {
 /// Lets a script run a command directly after it starts the daemon in the background.
 constexpr int kConnectAttemptCount = 20;
 constexpr auto kConnectRetryDelay = 50ms;
-constexpr const char* kPackageStateDirectory = "/var/lib/fieldmesh";
-constexpr const char* kPackageConfigurationDirectory = "/etc/fieldmesh";
 
 }  // namespace
 
@@ -71,15 +69,7 @@ Result<client::Greeting> NodeConnection::connect_socket() {
 }
 
 std::filesystem::path NodeConnection::get_site_list_path() const {
-  const std::filesystem::path directory = socket_path_.parent_path();
-  std::error_code ignored;
-  // With DynamicUser=yes, the entries of kPackageStateDirectory are symbolic links.
-  const std::filesystem::path name =
-      std::filesystem::canonical(directory / ".", ignored).filename();
-  const bool is_packaged =
-      std::filesystem::equivalent(directory / ".", kPackageStateDirectory / name, ignored) &&
-      !std::filesystem::exists(directory / kSiteListFileName, ignored);
-  return (is_packaged ? kPackageConfigurationDirectory : directory) / kSiteListFileName;
+  return find_site_list_path(socket_path_.parent_path());
 }
 
 Result<std::vector<Site>> NodeConnection::load_sites(const std::filesystem::path& path) const {

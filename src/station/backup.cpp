@@ -17,11 +17,7 @@ constexpr std::uintmax_t kSpareBytes = 4 * SqlitePumpStore::kDefaultReservedByte
 void copy_files(const PumpDirectory& source, const PumpDirectory& target,
                 const CopyProgress& report_progress) {
   // First, so that the position is within the copied inbox.
-  if (fs::exists(source.get_service_state_path())) {
-    PublishPosition position;  // An unreadable one only repeats readings.
-    try_store_access([&] { position = read_publish_position(source); });
-    ServiceState(target).save_publish_position(position);
-  }
+  if (fs::exists(source.get_service_state_path())) copy_service_state(source, target);
   // Damaged programs must not prevent a backup of the readings.
   copy_readable_programs(source, target);
   copy_station_database(source.get_database_path(), target.get_database_path(), report_progress);
@@ -60,8 +56,9 @@ void copy_pump_directory(const PumpDirectory& source, const PumpDirectory& targe
   verify_station_database(target.get_database_path(), is_cancelled);
 }
 
-void create_backup(const PumpDirectory& source, const fs::path& output_directory,
-                   const CopyProgress& report_progress, const std::function<bool()>& is_cancelled) {
+void create_backup(const PumpDirectory& source, const fs::path& site_list_path,
+                   const fs::path& output_directory, const CopyProgress& report_progress,
+                   const std::function<bool()>& is_cancelled) {
   const fs::path target = (fs::absolute(output_directory) / "").parent_path();
   if (fs::exists(target)) throw ServiceError(kBadRequest, "{} already exists", target.native());
   unwrap_result(ensure_directory(target.parent_path()));
@@ -72,6 +69,7 @@ void create_backup(const PumpDirectory& source, const fs::path& output_directory
   }
   try {
     copy_pump_directory(source, PumpDirectory(partial), report_progress, is_cancelled);
+    copy_site_list(site_list_path, PumpDirectory(partial));
     fs::rename(partial, target);
   } catch (const std::exception& error) {
     std::error_code ignored_error;

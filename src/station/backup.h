@@ -16,7 +16,8 @@ void copy_pump_directory(const PumpDirectory& source, const PumpDirectory& targe
 /// keeps running. The directory appears only once it is complete, durable and verified. Its flash
 /// image has only the orders, so that a backup never preserves a retired epoch key. Throws as soon
 /// as `is_cancelled` returns true.
-void create_backup(const PumpDirectory& source, const std::filesystem::path& output_directory,
+void create_backup(const PumpDirectory& source, const std::filesystem::path& site_list_path,
+                   const std::filesystem::path& output_directory,
                    const CopyProgress& report_progress, const std::function<bool()>& is_cancelled);
 
 }  // namespace fieldmesh::station

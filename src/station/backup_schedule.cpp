@@ -54,7 +54,8 @@ void BackupSchedule::run_due_backup(const std::stop_token& stop_token) {
           policy_.directory /
           (get_name_prefix() + cctz::format(kBackupTimeFormat, now, cctz::utc_time_zone()));
       create_backup(
-          station_.directory, path, [](std::size_t, std::size_t) {}, is_cancelled);
+          station_.directory, station_.sites.get_path(), path, [](std::size_t, std::size_t) {},
+          is_cancelled);
       due_time_ = std::chrono::steady_clock::now() + policy_.interval;
       spdlog::info("created and verified {}", path.native());
       status.last_time = now;

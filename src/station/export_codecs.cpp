@@ -1,6 +1,39 @@
 #include "station/export_codecs.h"
 
+#include "station/restore.h"
+
 namespace fieldmesh::station {
+namespace {
+
+/// Of one pump's directories, the least has the current codecs.
+struct DirectoryRank {
+  /// The present device of the pump's site, because a successor continues its district.
+  NodeId pump_id = kNoNode;
+  std::ptrdiff_t successor_count = 0;
+  bool is_replaced = false;
+  std::size_t index = 0;
+
+  auto operator<=>(const DirectoryRank&) const = default;
+};
+
+/// Returns the ranks in ascending order.
+std::vector<DirectoryRank> rank_directories(std::span<const PumpDirectory> directories,
+                                            const SiteIndex& sites) {
+  std::vector<DirectoryRank> ranks;
+  for (const PumpDirectory& directory : directories) {
+    const NodeId id = directory.read_pump_id().value_or(kNoNode);
+    DirectoryRank rank{id, 0, is_replaced_directory(directory), ranks.size()};
+    if (const Site* site = sites.find_site(id)) {
+      rank.pump_id = site->id;
+      rank.successor_count = site->replaced_ids.end() - std::ranges::find(site->replaced_ids, id);
+    }
+    ranks.push_back(rank);
+  }
+  std::ranges::sort(ranks);
+  return ranks;
+}
+
+}  // namespace
 
 ExportCodecs::ExportCodecs(std::span<const PumpDirectory> directories, const SiteIndex& sites,
                            const std::optional<std::string>& override_path)
@@ -9,20 +42,23 @@ ExportCodecs::ExportCodecs(std::span<const PumpDirectory> directories, const Sit
     std::ranges::fill(sets_, unwrap_result(load_codec_file(*override_path, sites)));
     return;
   }
-  std::vector<NodeId> pump_ids;
-  for (const PumpDirectory& directory : directories) {
-    auto& codecs = sets_[pump_ids.size()];
-    const NodeId id = directory.read_pump_id().value_or(kNoNode);
-    // A successor continues the district of the pump that it replaces.
-    const Site* site = sites.find_site(id);
-    pump_ids.push_back(site != nullptr ? site->id : id);
-    if (!std::filesystem::exists(directory.get_codec_path())) continue;
-    codecs = unwrap_result(load_codec_file(directory.get_codec_path(), sites));
-    if (id != kNoNode) pump_sets_.try_emplace(pump_ids.back(), codecs);
+  const std::vector<DirectoryRank> ranks = rank_directories(directories, sites);
+  std::map<NodeId, std::filesystem::path> used_paths;
+  for (const DirectoryRank& rank : ranks) {
+    const std::filesystem::path path = directories[rank.index].get_codec_path();
+    if (!std::filesystem::exists(path)) continue;
+    if (rank.pump_id == kNoNode) {
+      sets_[rank.index] = unwrap_result(load_codec_file(path, sites));
+    } else if (const auto [used, is_first] = used_paths.emplace(rank.pump_id, path); is_first) {
+      pump_sets_[rank.pump_id] = unwrap_result(load_codec_file(path, sites));
+    } else if (read_file(path).value_or("") != read_file(used->second).value_or("")) {
+      warnings_.push_back(fmt::format("{} differs from {}, which decodes all readings of pump {}",
+                                      path.native(), used->second.native(), rank.pump_id));
+    }
   }
-  for (std::size_t index = 0; index < sets_.size(); ++index) {
-    const auto entry = pump_sets_.try_emplace(pump_ids[index], std::make_shared<CodecSet>()).first;
-    if (!sets_[index]) sets_[index] = entry->second;
+  for (const DirectoryRank& rank : ranks) {
+    const auto entry = pump_sets_.try_emplace(rank.pump_id, std::make_shared<CodecSet>()).first;
+    if (!sets_[rank.index]) sets_[rank.index] = entry->second;
   }
 }
 

@@ -1,8 +1,11 @@
 #include "station/node_files_copy.h"
 
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 #include "host/node_manifest.h"
+#include "host/site_list_path.h"
 #include "station/order_image.h"
 #include "station/service_error.h"
 
@@ -72,9 +75,15 @@ void copy_node_files(const PumpDirectory& source, const PumpDirectory& target) {
   }
   if (const fs::path path = source.get_root() / kFlashFileName; fs::exists(path))
     write_secret_file(target, kFlashFileName, read_order_pages(path));
+}
+
+void copy_site_list(const fs::path& path, const PumpDirectory& target) {
   // Under its own name, an outdated list would select the device that a site had then.
-  if (const fs::path path = find_site_list_for_export(source); fs::exists(path))
-    write_secret_file(target, kBackupSiteListName, unwrap_result(read_file(path)));
+  if (const Result<std::string> list = read_file(path)) {
+    write_secret_file(target, kBackupSiteListName, *list);
+  } else if (std::error_code error; fs::exists(path, error) || error) {
+    spdlog::warn("the copy has no site list: {}", list.error().message);
+  }
 }
 
 RestoredOrders merge_orders(std::span<const PumpDirectory> sources, const PumpDirectory& target) {
@@ -104,12 +113,12 @@ RestoredOrders merge_orders(std::span<const PumpDirectory> sources, const PumpDi
 
 fs::path find_site_list_for_export(const PumpDirectory& directory) {
   const fs::path backup_path = directory.get_root() / kBackupSiteListName;
-  if (fs::exists(directory.get_site_list_path()) || !fs::exists(backup_path))
-    return directory.get_site_list_path();
+  const fs::path path = find_site_list_path(directory.get_root());
+  if (std::error_code error; fs::exists(path, error) || !fs::exists(backup_path)) return path;
   const nlohmann::json manifest = read_manifest(directory);
   const bool is_backup =
       manifest.contains("anchor_time_ns") && manifest.at("anchor_time_ns") == kBackupAnchorTimeNs;
-  return is_backup ? backup_path : directory.get_site_list_path();
+  return is_backup ? backup_path : path;
 }
 
 }  // namespace fieldmesh::station

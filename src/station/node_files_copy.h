@@ -4,9 +4,11 @@
 
 namespace fieldmesh::station {
 
-/// Copies the manifest, the orders in the flash image and the site list of a running pump to a
-/// backup. Call it after copying the database, so that the orders cover every state in that.
+/// Copies the manifest and the orders in the flash image of a running pump to a backup. Call it
+/// after copying the database, so that the orders cover every state in that.
 void copy_node_files(const PumpDirectory& source, const PumpDirectory& target);
+/// A list that is missing or unreadable does not prevent a backup of the readings.
+void copy_site_list(const std::filesystem::path& path, const PumpDirectory& target);
 
 struct RestoredOrders {
   /// The backup lacked some of them.
@@ -21,7 +23,8 @@ struct RestoredOrders {
 /// no revocation. It needs no file of a source but its flash image.
 RestoredOrders merge_orders(std::span<const PumpDirectory> sources, const PumpDirectory& target);
 
-/// Returns the site list of a backup on which no pump has started, and otherwise `sites.json`.
+/// Returns find_site_list_path(), or if that does not exist, the list of a backup on which no pump
+/// has started.
 std::filesystem::path find_site_list_for_export(const PumpDirectory& directory);
 
 }  // namespace fieldmesh::station

@@ -2,6 +2,7 @@
 
 #include "core/storage/page_map.h"
 #include "crypto/host_crypto.h"
+#include "host/order_ids.h"
 #include "host/text.h"
 
 namespace fieldmesh::station {
@@ -51,9 +52,12 @@ std::vector<ByteVector> read_orders(const RevocationLog& log) {
 }  // namespace
 
 struct OrderImage::Components final : Observer {
-  Components(std::string image, const RootPublicKey& root_key)
-      : flash(extract_order_pages(std::move(image))), log(pages, crypto, root_key, *this) {}
+  Components(std::string image, const RootPublicKey& key)
+      : root_key(key),
+        flash(extract_order_pages(std::move(image))),
+        log(pages, crypto, key, *this) {}
 
+  RootPublicKey root_key;
   HostCrypto crypto;
   ImageFlash flash;
   PageMap pages{flash};
@@ -98,7 +102,29 @@ bool OrderImage::add_orders(const RevocationLog& other) {
   // An order may need the delegation that a later one brings, or the room that it frees.
   bool is_changed = false;
   while (std::erase_if(orders, store_order) > 0) is_changed = true;
+  for (const ByteVector& order : orders) is_changed |= append_expired_order(order);
   return is_changed;
+}
+
+bool OrderImage::append_expired_order(ByteView order) {
+  const OrderHead head = parse_order(order).value();
+  const StoredOrder stored(head, order);
+  const DutyLog& duty_log = get_log().get_duty_log();
+  const auto is_revoked = [&](NodeId id) { return get_log().is_revoked(id); };
+  if (head.kind != OrderKind::kDuty || head.is_evidence ||
+      (head.duty_serial > duty_log.get_void_serial() &&
+       !duty_log.read_key(head.duty_serial).is_closed()) ||
+      std::ranges::all_of(list_order_ids(stored), is_revoked) || !duty_log.has_capacity_for(stored))
+    return false;
+  ImageFlash flash(get_bytes());
+  PageMap pages(flash);
+  const auto indexed_ids = std::make_unique<IdBitmap>();
+  OrderStore store(pages, *indexed_ids);
+  if (!store.has_capacity_for(stored) || !store.begin_order(head.chunk_count) ||
+      !store.append_chunk(order))
+    return false;
+  components_ = std::make_unique<Components>(flash.get_image(), components_->root_key);
+  return true;
 }
 
 std::string extract_order_pages(std::string image) {

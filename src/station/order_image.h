@@ -31,6 +31,9 @@ class OrderImage {
 
   /// Returns true if it has stored an order.
   bool add_orders(const RevocationLog& other);
+  /// Stores a duty order of a void or closed key if it revokes a further id. The log takes none,
+  /// because it changes no state, but a node that has applied one refuses its ids for good.
+  bool append_expired_order(ByteView order);
 
   std::unique_ptr<Components> components_;
 };

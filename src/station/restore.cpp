@@ -101,6 +101,11 @@ fs::path choose_replaced_path(const fs::path& target_path) {
 
 }  // namespace
 
+bool is_replaced_directory(const PumpDirectory& directory) {
+  return resolve_directory(directory.get_root()).filename().native().find(kReplacedSuffix) !=
+         std::string::npos;
+}
+
 RestoreResult restore_directory(const PumpDirectory& source, const fs::path& target_path,
                                 const CopyProgress& report_progress,
                                 const std::function<bool()>& is_cancelled) {
@@ -125,6 +130,7 @@ RestoreResult restore_directory(const PumpDirectory& source, const fs::path& tar
   RestoreResult result;
   try {
     copy_pump_directory(source, staging, report_progress, is_cancelled);
+    copy_site_list(find_site_list_for_export(source), staging);
     result.message_count =
         staging.open_readings().query_integer<std::size_t>("SELECT count(*) FROM inbox");
     result.orders = merge_orders(list_previous_directories(target), staging);

@@ -24,4 +24,7 @@ RestoreResult restore_directory(const PumpDirectory& source,
                                 const CopyProgress& report_progress,
                                 const std::function<bool()>& is_cancelled);
 
+/// True for a RestoreResult::replaced_directory.
+bool is_replaced_directory(const PumpDirectory& directory);
+
 }  // namespace fieldmesh::station

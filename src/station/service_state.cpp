@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/file.h"
+#include "host/text.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -70,6 +71,10 @@ void ServiceState::save_publish_position(const PublishPosition& position) {
   }
 }
 
+void ServiceState::copy_to(const std::filesystem::path& path) const {
+  database_.start_query("VACUUM INTO CAST(? AS TEXT)", to_bytes(path.native())).fetch_row();
+}
+
 void ServiceState::write_publish_position(const PublishPosition& position) {
   database_.run_transaction([&] {
     database_.execute_script(fmt::format("{} PRAGMA user_version = {}", kSchema, kStateVersion));
@@ -97,6 +102,19 @@ void replace_publish_position(const PumpDirectory& directory, const PublishPosit
     std::filesystem::resize_file(directory.get_service_state_path(), 0);
     ServiceState(directory).save_publish_position(position);
   }
+}
+
+void copy_service_state(const PumpDirectory& source, const PumpDirectory& target) {
+  const std::filesystem::path path = target.get_service_state_path();
+  unwrap_result(write_file_atomically(path, "", {.mode = kSecretFileMode, .overwrite = false}));
+  std::optional<ServiceState> state;
+  if (!try_store_access([&] { state.emplace(source).load_publish_position(); }) || !state) return;
+  try {
+    state->copy_to(path);
+  } catch (const CorruptDatabaseError&) {
+    std::filesystem::resize_file(path, 0);
+  }
+  unwrap_result(sync_file(path));
 }
 
 }  // namespace fieldmesh::station

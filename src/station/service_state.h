@@ -33,6 +33,8 @@ class ServiceState {
   PublishPosition load_publish_position() const;
   /// The position is durable when this returns.
   void save_publish_position(const PublishPosition& position);
+  /// Copies the database, in its schema version, to the empty file `path`.
+  void copy_to(const std::filesystem::path& path) const;
 
  private:
   void write_publish_position(const PublishPosition& position);
@@ -44,5 +46,8 @@ class ServiceState {
 PublishPosition read_publish_position(const PumpDirectory& directory);
 /// Saves `position`, even if service.db is damaged.
 void replace_publish_position(const PumpDirectory& directory, const PublishPosition& position);
+/// Keeps the schema version, so that the release of `source` can use `target`. The copy of an
+/// unreadable file has no position, which only repeats readings.
+void copy_service_state(const PumpDirectory& source, const PumpDirectory& target);
 
 }  // namespace fieldmesh::station

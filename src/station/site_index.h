@@ -76,6 +76,7 @@ class SiteListCache {
   SiteListCache(std::filesystem::path path, PumpDirectory directory)
       : path_(std::move(path)), directory_(std::move(directory)) {}
 
+  const std::filesystem::path& get_path() const { return path_; }
   /// Waits until the current file is loaded.
   Snapshot get_snapshot();
   /// As get_snapshot(), but returns nullopt while another thread loads a large file.

@@ -90,5 +90,32 @@ TEST(OrderImageTest, MergeKeepsEveryIdThatEitherImageHasIntact) {
   }
 }
 
+TEST(OrderImageTest, MergeKeepsTheIdsOfAVoidKeyThatOnlyOneImageHas) {
+  OrderHistory history(0);
+  const RootPublicKey root_key = history.authority.get_root_key();
+  test::DelegatedKey key(history.authority, kMaxDutyIdCount, NodeIdSet{NodeId{1}}, 1);
+  history.add_order(key.get_delegation());
+  MemoryFlash other_flash;
+  PageMap other_pages{other_flash};
+  RevocationLog other_log{other_pages, history.crypto, root_key, history};
+  ASSERT_TRUE(other_log.add_order(key.get_delegation()));
+  ASSERT_TRUE(other_log.add_order(key.sign_ids({17})));
+  const std::string older(to_string_view(read_region(other_flash, {0, kFlashPageCount})));
+  history.add_order(key.sign_ids({18}));
+  history.add_order(history.authority.sign_delegation({}, {}, 1).value().bytes);
+  const std::string newer = history.read_image();
+
+  for (const auto& [first, second] : {std::pair(older, newer), std::pair(newer, older)}) {
+    OrderImage merged(first, root_key);
+    EXPECT_TRUE(merged.merge_orders({second, root_key}));
+    EXPECT_FALSE(merged.merge_orders({second, root_key}));
+    EXPECT_EQ(merged.get_log().count_revoked_ids(), 2U);
+    const OrderImage loaded(merged.get_bytes(), root_key);
+    EXPECT_TRUE(loaded.get_log().is_revoked(NodeId{17}));
+    EXPECT_TRUE(loaded.get_log().is_revoked(NodeId{18}));
+    EXPECT_EQ(loaded.get_log().get_state().digest, history.log.get_state().digest);
+  }
+}
+
 }  // namespace
 }  // namespace fieldmesh::station

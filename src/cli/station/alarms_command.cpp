@@ -1,5 +1,6 @@
 #include "cli/station/station_command.h"
 #include "station/alarm_monitor.h"
+#include "station/node_files_copy.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -10,7 +11,7 @@ struct AlarmsOptions {
 
 void run_alarms(const AlarmsOptions& options, const PumpDirectory& directory, Output& output) {
   StationContext station(directory,
-                         options.site_list_path.value_or(find_default_site_list(directory)));
+                         options.site_list_path.value_or(find_site_list_for_export(directory)));
   const AlarmSnapshot snapshot = query_alarms(station);
   const Json result = encode_alarm_snapshot(snapshot);
   std::vector<std::string> lines;

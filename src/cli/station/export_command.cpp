@@ -98,6 +98,8 @@ void run_export(const ExportOptions& options, Output& output) {
   if (options.is_irrigation) return write_irrigation_csv(directories, *sites, options.parameters);
 
   const ExportCodecs codecs(directories, *sites, options.codec_path);
+  for (const std::string& warning : codecs.get_warnings())
+    std::cerr << "warning: " << warning << '\n';
   warn_of_missing_codecs(directories, codecs);
   std::vector<Database> databases;
   for (const PumpDirectory& directory : directories) {

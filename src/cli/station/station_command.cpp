@@ -3,8 +3,8 @@
 #include <csignal>
 #include <iostream>
 
-#include "cli/node_connection.h"
 #include "host/site_list.h"
+#include "host/site_list_path.h"
 #include "station/node_files_copy.h"
 
 namespace fieldmesh::station {
@@ -29,7 +29,7 @@ PumpDirectory find_newest_site_list(std::span<const PumpDirectory> directories) 
     std::error_code error;
     const auto written_at = std::filesystem::last_write_time(path, error);
     ranks.emplace_back(!error, error ? 0 : read_site_revision(path),
-                       path == directory.get_site_list_path(), written_at);
+                       path.filename() == kSiteListFileName, written_at);
   }
   return directories[std::ranges::max_element(ranks) - ranks.begin()];
 }
@@ -81,13 +81,6 @@ void accept_socket_variable(CLI::App& command) {
   command.get_option("--data-directory")->envname("FIELDMESH_SOCKET");
 }
 
-std::filesystem::path find_default_site_list(const PumpDirectory& directory) {
-  const std::filesystem::path path = find_site_list_for_export(directory);
-  return std::filesystem::exists(path)
-             ? path
-             : NodeConnection({directory.get_root()}).get_site_list_path();
-}
-
 void add_query_option(CLI::App& command, QueryParameters& parameters, const std::string& name,
                       const char* type_name, const char* description) {
   const auto store_value = [&parameters, name](const std::string& text) {
@@ -101,7 +94,7 @@ std::shared_ptr<const SiteIndex> load_sites(const std::optional<std::string>& op
                                             std::span<const PumpDirectory> directories) {
   const PumpDirectory directory =
       option_path ? directories.front() : find_newest_site_list(directories);
-  const std::string path = option_path.value_or(find_default_site_list(directory));
+  const std::string path = option_path.value_or(find_site_list_for_export(directory));
   const auto [sites, error] = SiteListCache(path, directory).get_snapshot();
   if (error && (option_path || std::filesystem::exists(path)))
     throw ServiceError(kBadRequest, "{}", *error);

@@ -40,8 +40,6 @@ Options& bind_station_action(CLI::App& command,
 
 /// Lets $FIELDMESH_SOCKET stand for --data-directory, as for the other commands of `fieldmesh`.
 void accept_socket_variable(CLI::App& command);
-/// Returns the path of the list in `directory`, or else that of the systemd units.
-std::filesystem::path find_default_site_list(const PumpDirectory& directory);
 void add_sites_option(CLI::App& command, std::optional<std::string>& path);
 /// Loads the list at `option_path`, or else the newest of `directories`, of which a backup's counts
 /// last. Warns if there is none.

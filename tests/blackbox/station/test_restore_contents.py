@@ -319,3 +319,17 @@ def test_backup_of_the_first_release_stays_unchanged(station, tmp_path):
     station.directory = tmp_path / "restored"
     restore_from(station, tmp_path / "backup")
     assert read_files(tmp_path / "backup") == files
+
+
+def test_restore_keeps_the_schema_version_of_the_publish_position(station, tmp_path):
+    station.run_command("backup", tmp_path / "backup")
+    with contextlib.closing(sqlite3.connect(tmp_path / "backup/service.db")) as database:
+        database.executescript("""
+            CREATE TABLE publish_position (boot, cursor, acknowledged_cursor, connection);
+            INSERT INTO publish_position VALUES (1, 2, 3, 4);
+            PRAGMA user_version = 2""")
+    stop_nodes(station)
+    restore_from(station, tmp_path / "backup")
+    with contextlib.closing(sqlite3.connect(station.directory / "service.db")) as database:
+        assert database.execute("PRAGMA user_version").fetchall() == [(2,)]
+        assert database.execute("SELECT * FROM publish_position").fetchall() == [(1, 2, 3, 4)]

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import struct
+import subprocess
 from contextlib import closing
 
 import pytest
@@ -198,6 +199,27 @@ def test_merged_export_decodes_with_the_file_of_each_pump(station, tmp_path):
     (other / "codecs.json").write_text(json.dumps(codecs))
     assert export_values(*directories) == {"1": "48", "2": "48", "3": "4.8", "4": "48"}
     assert set(export_values(*directories, "--codecs", other / "codecs.json").values()) == {"4.8"}
+
+
+@pytest.mark.parametrize("name, pump_id", [("1.replaced-20270101T000000Z", PUMP), ("old", 99)])
+def test_merged_export_uses_no_outdated_file_of_a_pump(station, tmp_path, name, pump_id):
+    station.update_site(PUMP, replaced_ids=[99])
+    station.insert_old_readings(1)
+    outdated = tmp_path / name
+    station.run_command("backup", outdated)
+    path = outdated / "node.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"node": pump_id}))
+    station.execute_sql(outdated / "station.db", "UPDATE inbox SET stream = 2")
+    (outdated / "codecs.json").write_text(json.dumps({"codecs": [{"fields": [BYTE_FIELD]}]}))
+    write_codecs(station, {"fields": [BYTE_FIELD | {"scale": 0.1}]})
+    for directories in ((outdated, station.directory), (station.directory, outdated)):
+        result = subprocess.run(
+            [station.mesh.bin_directory / "fieldmesh-station", "export", "--sites",
+             station.site_list_path, "-d", *directories],
+            capture_output=True, text=True, check=True)
+        rows = csv.DictReader(result.stdout.splitlines())
+        assert [row["moisture"] for row in rows] == ["4.8", "4.8"]
+        assert f"{outdated}/codecs.json differs" in result.stderr
 
 
 # Each is within the size limit of codecs.json.
