@@ -8,6 +8,9 @@
 
 **Fix.** The ledger keeps the history of each previous table, and a withdrawal restores it. Dropping the entries of the withdrawn version would be wrong: they overwrite those of real moves.
 
-**Cost.** `previous_histories` in `authority.json`. A replacement that 0.4.0 has signed has none, and behaves as before. So do 8 withdrawals in a row, which exceed the reach of a history.
+Two cases remained at first. A replacement that 0.4.0 has signed has no stored history, so the withdrawal now dates its entries to the last table that was not withdrawn, the latest
+version that they can have had. And 8 withdrawals in a row exceeded the reach of a history, so withdrawn versions no longer count towards it.
 
-**Test.** `CommandTest.WithdrawnReplacementsSuggestNoMissedMove`, and `WithdrawalKeepsTheHistoryOfEarlierMoves` against the wrong fix.
+**Cost.** `previous_histories` and `withdrawn_versions` in `authority.json`. Without a stored history, a controller that also lacks the last real table may close its valve needlessly.
+
+**Test.** `CommandTest.WithdrawnReplacementsSuggestNoMissedMove`, and `WithdrawalKeepsTheHistoryOfEarlierMoves` against the wrong fix. `WithdrawalWithoutAStoredHistorySuggestsOnlyRealMoves` and `ManyWithdrawalsInARowSuggestNoMissedMove` cover the two cases.

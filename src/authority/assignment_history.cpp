@@ -25,10 +25,31 @@ void AssignmentHistory::record_table(const AssignmentMap& previous, const Assign
     if (!previous.contains(id) && (destinations.contains(id) || table.contains(pump)))
       change_versions[id] = version;
   }
-  while (version - base_version > kMaxVersionCount || change_versions.size() > kMaxIdCount) {
+  const auto count_versions = [&] {
+    return version - base_version -
+           std::distance(withdrawn_versions.upper_bound(base_version), withdrawn_versions.end());
+  };
+  while (count_versions() > kMaxVersionCount || change_versions.size() > kMaxIdCount) {
     ++base_version;
     std::erase_if(change_versions, [&](const auto& entry) { return entry.second <= base_version; });
   }
+}
+
+void AssignmentHistory::withdraw_table(std::uint16_t version, const AssignmentHistory* previous) {
+  while (withdrawn_versions.contains(version)) --version;
+  withdrawn_versions.insert(version);
+  if (previous != nullptr) {
+    base_version = previous->base_version;
+    change_versions = previous->change_versions;
+    return;
+  }
+  // The table's changes have overwritten earlier ones, of which only the latest possible version is
+  // known. A node that has that version has missed none.
+  while (version != 0 && withdrawn_versions.contains(version)) --version;
+  base_version = std::min(base_version, version);
+  for (auto& [id, change_version] : change_versions)
+    change_version = std::min(change_version, version);
+  std::erase_if(change_versions, [&](const auto& entry) { return entry.second <= base_version; });
 }
 
 std::vector<std::uint32_t> AssignmentHistory::encode_words() const {

@@ -67,6 +67,7 @@ Json encode_record(const AssignmentRecord& record) {
           {"previous_standbys", previous_standbys},
           {"previous_histories", previous_histories},
           {"standby_change", record.history.is_standby_change},
+          {"withdrawn_versions", record.history.withdrawn_versions},
           {"diverged", record.is_diverged},
           {"pending", record.is_pending}};
 }
@@ -87,6 +88,8 @@ AssignmentRecord convert_record(const Json& json) {
     record.previous_histories.push_back(
         {history.at("base_version"), history.at("change_versions")});
   record.history.is_standby_change = json.value("standby_change", false);
+  record.history.withdrawn_versions =
+      json.value("withdrawn_versions", record.history.withdrawn_versions);
   record.is_diverged = json.value("diverged", false);
   // Before version 6, a missing previous table is the only trace of a withdrawal.
   record.is_pending = json.value(
@@ -112,7 +115,11 @@ std::string format_state(const AuthorityState& state) {
   const RepeatedOrders& repeated = state.ledger.get_repeated_orders();
   document["repeated_orders"] = {{"revoked_ids", repeated.revoked_ids},
                                  {"order_ids", repeated.order_ids},
-                                 {"table", repeated.has_table}};
+                                 {"table", repeated.has_table},
+                                 {"delegation", repeated.has_delegation},
+                                 {"from_table", repeated.is_from_table},
+                                 {"from_rotation", repeated.is_from_rotation},
+                                 {"from_delegation", repeated.is_from_delegation}};
   if (state.ledger.get_duty().get_serial() != 0)
     document["duty_key"] = encode_duty_ledger(state.ledger.get_duty());
   document["sites"] = state.sites;
@@ -160,7 +167,9 @@ AuthorityState convert_state(Json& document) {
       document.contains("duty_key") ? parse_duty_ledger(document.at("duty_key")) : DutyLedger{});
   if (const auto repeated = document.find("repeated_orders"); repeated != document.end()) {
     state.ledger.set_repeated_orders(
-        {repeated->at("revoked_ids"), repeated->at("order_ids"), repeated->at("table")});
+        {repeated->at("revoked_ids"), repeated->at("order_ids"), repeated->at("table"),
+         repeated->value("delegation", false), repeated->value("from_table", false),
+         repeated->value("from_rotation", false), repeated->value("from_delegation", false)});
   }
   state.retired_keys = parse_retired_keys(document.value("retired_keys", Json::array()));
   state.revoked_by_replacement = document.value("revoked_by_replacement", NodeIdSet{});

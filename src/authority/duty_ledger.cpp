@@ -6,7 +6,8 @@
 
 namespace fieldmesh {
 
-DutyLedger::DutyLedger(Records records, std::uint16_t void_serial) : records_(std::move(records)) {
+DutyLedger::DutyLedger(Records records, std::uint16_t void_serial, bool is_pending)
+    : records_(std::move(records)), is_pending_(is_pending) {
   void_keys(void_serial);
 }
 
@@ -50,6 +51,22 @@ void DutyLedger::merge_order(const OrderHead& head, ByteView order) {
   void_keys(parse_void_serial(head, head.duty_words));
 }
 
+void DutyLedger::merge_node_ledger(const DutyLedger& node_ledger) {
+  const auto is_replaced = [&](const DutyRecord& record, const DutyRecord& node_record) {
+    return !record.state.is_closed() &&
+           record.state.get_delegation() != node_record.state.get_delegation();
+  };
+  is_pending_ = node_ledger.get_serial() < get_serial();
+  // Only the newest delegation carries void_serial_, and it is not going to be repeated.
+  if (!is_pending_) void_serial_ = node_ledger.void_serial_;
+  for (const auto& [serial, node_record] : node_ledger.records_) {
+    DutyRecord& record = records_.try_emplace(serial, node_record).first->second;
+    if (node_record.state.is_closed() || is_replaced(record, node_record)) record = node_record;
+    record.add_ids({node_record.state.get_ids().begin(), node_record.state.get_ids().end()});
+  }
+  void_keys(node_ledger.void_serial_);
+}
+
 void DutyLedger::add_delegation(const Delegation& delegation, const std::set<NodeId>& pump_ids,
                                 std::uint16_t void_serial) {
   const auto serial = static_cast<std::uint16_t>(get_serial() + 1);
@@ -66,6 +83,7 @@ void DutyLedger::void_keys(std::uint16_t void_serial) {
 nlohmann::ordered_json encode_duty_ledger(const DutyLedger& ledger) {
   nlohmann::ordered_json json = encode_duty_record(ledger.get_newest());
   json["void_serial"] = ledger.get_void_serial();
+  json["pending"] = ledger.is_pending();
   json["retired"] = nlohmann::ordered_json::array();
   for (const auto& [serial, record] : ledger.get_records()) {
     if (serial != ledger.get_serial()) json["retired"].push_back(encode_duty_record(record));
@@ -77,7 +95,7 @@ DutyLedger parse_duty_ledger(const nlohmann::ordered_json& json) {
   DutyLedger::Records records{{json.at("serial"), parse_duty_record(json)}};
   for (const auto& retired : json.at("retired"))
     records.emplace(retired.at("serial"), parse_duty_record(retired));
-  return {std::move(records), json.at("void_serial")};
+  return {std::move(records), json.at("void_serial"), json.value("pending", false)};
 }
 
 }  // namespace fieldmesh

@@ -228,6 +228,7 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, co
                                       assignments_.history.change_versions};
     next.assignments_.previous_histories =
         append_previous(assignments_.previous_histories, history);
+    history.withdrawn_versions = assignments_.history.withdrawn_versions;
     if (skips_versions) {
       history.base_version = next.assignments_.version;
     } else {
@@ -258,7 +259,11 @@ void OrderLedger::record_repetition(const NodeIdSet& ids) {
 }
 
 void OrderLedger::withdraw_repeated_orders(NodeId id) {
-  if (!repeated_orders_.revoked_ids.contains(id)) return;
+  if (repeated_orders_.revoked_ids.contains(id)) requeue_repeated_orders();
+}
+
+void OrderLedger::requeue_repeated_orders() {
+  if (repeated_orders_.has_delegation) duty_.set_pending(true);
   assignments_.is_pending |= repeated_orders_.has_table;
   for (LiveOrder& order : live_orders_)
     order.is_pending |= has_common_id(order.ids, repeated_orders_.order_ids);
@@ -308,12 +313,10 @@ void OrderLedger::withdraw_table() {
     assignments_.previous_standbys.pop_back();
   }
   // Nodes skip the withdrawn version, and would take its changes for moves that they have missed.
-  if (!assignments_.previous_histories.empty()) {
-    const AssignmentHistory& history = assignments_.previous_histories.back();
-    assignments_.history.base_version = history.base_version;
-    assignments_.history.change_versions = history.change_versions;
-    assignments_.previous_histories.pop_back();
-  }
+  std::vector<AssignmentHistory>& histories = assignments_.previous_histories;
+  assignments_.history.withdraw_table(assignments_.version,
+                                      histories.empty() ? nullptr : &histories.back());
+  if (!histories.empty()) histories.pop_back();
   assignments_.is_pending = true;
 }
 

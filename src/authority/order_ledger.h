@@ -59,13 +59,23 @@ struct LiveOrder {
   bool is_pending = false;
 };
 
-/// The pending orders that the last revocation with any has repeated. The operator destroys them
-/// with it, so its withdrawal makes them pending again.
+/// The pending orders that commands have repeated, and what identifies those commands. The orders
+/// are destroyed or lost with a command's output, so its withdrawal or its repetition makes them
+/// pending again.
 struct RepeatedOrders {
   NodeIdSet revoked_ids;
   /// One id of each live order.
   NodeIdSet order_ids;
   bool has_table = false;
+  bool has_delegation = false;
+  /// One of the commands has set moves or standbys.
+  bool is_from_table = false;
+  /// The last command was such a rotation or delegation. Nothing tells its repetition from the next
+  /// command of its kind.
+  bool is_from_rotation = false;
+  bool is_from_delegation = false;
+
+  bool has_orders() const { return !order_ids.empty() || has_table || has_delegation; }
 };
 
 /// Fails unless one order holds `table`, `standbys` and `ids`.
@@ -125,7 +135,10 @@ class OrderLedger {
   /// Records that nodes lack the table.
   void record_pending_table() { assignments_.is_pending = true; }
   void set_repeated_orders(RepeatedOrders orders) { repeated_orders_ = std::move(orders); }
-  /// Makes get_repeated_orders() pending if they were signed with the revocation of `id`.
+  void set_delegation_pending(bool is_pending) { duty_.set_pending(is_pending); }
+  /// Makes get_repeated_orders() pending.
+  void requeue_repeated_orders();
+  /// Calls requeue_repeated_orders() if they were signed with the revocation of `id`.
   void withdraw_repeated_orders(NodeId id);
   /// Merges the smallest live orders into a pending one. Returns false if that saves nothing.
   bool merge_smallest_orders();
@@ -146,6 +159,8 @@ class OrderLedger {
   /// Adds a verified order, which an earlier copy of this authority or its duty key may have
   /// signed.
   void merge_order(const OrderHead& head, ByteView order);
+  /// See DutyLedger::merge_node_ledger(). Call it before merge_order() for that node's orders.
+  void merge_node_duty_ledger(const DutyLedger& ledger) { duty_.merge_node_ledger(ledger); }
   /// Forgets the tables if they do not descend from `table_in_force`, so that merge_order() adopts
   /// it.
   void drop_diverged_table(AssignmentTableId table_in_force);

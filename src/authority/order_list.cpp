@@ -29,6 +29,15 @@ void merge_order(OrderLedger& ledger, ByteView order) {
   ledger.merge_order(parse_order(order).value(), order);
 }
 
+DutyLedger build_duty_ledger(const VerifiedList& list) {
+  DutyLedger ledger;
+  for (const auto& [table_id, order] : list.root_orders)
+    ledger.merge_order(parse_order(order).value(), order);
+  for (const ByteVector& order : list.duty_orders)
+    ledger.merge_order(parse_order(order).value(), order);
+  return ledger;
+}
+
 /// Adds `order` to `list`, whose root orders are complete. Returns why a node would refuse it.
 std::optional<OrderError> add_duty_order(VerifiedList& list, const ByteVector& order) {
   HostCrypto crypto;
@@ -98,6 +107,7 @@ nlohmann::ordered_json encode_order_list(const std::vector<ByteVector>& orders,
 
 Result<NodeRecords> adopt_order_list(const std::filesystem::path& path, AuthorityState& state) {
   FIELDMESH_TRY_ASSIGN(const VerifiedList list, load_verified_list(path, state.root_key));
+  state.ledger.merge_node_duty_ledger(build_duty_ledger(list));
   if (!list.root_orders.empty()) state.ledger.drop_diverged_table(list.root_orders.rbegin()->first);
   for (const auto& [table_id, order] : list.root_orders) merge_order(state.ledger, order);
   for (const auto& [table_id, order] : list.root_orders) {
@@ -105,16 +115,15 @@ Result<NodeRecords> adopt_order_list(const std::filesystem::path& path, Authorit
     if (next != list.root_orders.end() && next->first.version == table_id.version)
       state.ledger.record_diverged_tables(table_id.version);
   }
-  for (const ByteVector& order : list.duty_orders) merge_order(state.ledger, order);
   return list.records;
 }
 
 Result<NodeRecords> adopt_duty_orders(const std::filesystem::path& path, AuthorityState& state) {
   FIELDMESH_TRY_ASSIGN(const VerifiedList list, load_verified_list(path, state.root_key));
+  state.ledger.merge_node_duty_ledger(build_duty_ledger(list));
   for (const auto& [table_id, order] : list.root_orders) {
     if (parse_order(order)->kind == OrderKind::kDelegation) merge_order(state.ledger, order);
   }
-  for (const ByteVector& order : list.duty_orders) merge_order(state.ledger, order);
   return list.records;
 }
 

@@ -13,6 +13,23 @@ constexpr std::size_t kMaxUnreservedMoveCount = 2 * kMaxPumpCount;
 /// Ending this many moves frees room for about 1,500 ids.
 constexpr std::size_t kEndedMoveStep = 512;
 
+bool is_plain_rotation(const OrderIntent& intent) {
+  return intent.rotation_count && !intent.is_cumulative && intent.revoked_ids.empty();
+}
+
+/// True if `intent` may repeat a command whose output had OrderLedger::get_repeated_orders().
+bool may_repeat_command(const OrderLedger& ledger, const OrderIntent& intent) {
+  const RepeatedOrders& repeated = ledger.get_repeated_orders();
+  const AssignmentRecord& record = ledger.get_assignments();
+  const bool repeats_table = intent.revoked_ids.empty() && intent.table == record.table &&
+                             intent.standbys.value_or(record.standbys) == record.standbys;
+  return (repeated.is_from_table && repeats_table) ||
+         (repeated.is_from_rotation && is_plain_rotation(intent)) ||
+         (repeated.is_from_delegation && intent.delegation) ||
+         std::ranges::any_of(intent.revoked_ids,
+                             [&](NodeId id) { return repeated.revoked_ids.contains(id); });
+}
+
 /// Drafts the orders of one intent, and applies them to the ledger and the node of a plan.
 class PlanBuilder {
  public:
@@ -21,7 +38,10 @@ class PlanBuilder {
   /// Returns false if the node refuses an order.
   Result<bool> add_orders() {
     const AssignmentRecord& record = plan_.ledger.get_assignments();
-    RepeatedOrders repeated{.has_table = record.is_pending};
+    RepeatedOrders repeated{
+        .has_table = record.is_pending,
+        .has_delegation = plan_.ledger.get_duty().is_pending() && !intent_.delegation};
+    if (intent_.has_implicit_ids) repeated.order_ids = intent_.revoked_ids;
     for (const LiveOrder& order : plan_.ledger.get_live_orders()) {
       if (order.is_pending) repeated.order_ids.insert(*order.ids.begin());
     }
@@ -40,14 +60,27 @@ class PlanBuilder {
     has_unsigned_rotation_ = intent_.rotation_count.has_value();
     FIELDMESH_TRY(intent_.is_cumulative ? add_cumulative_orders() : add_requested_order());
     repeated.has_table |= needs_table && !intent_.table;
-    if (!intent_.revoked_ids.empty() && (repeated.has_table || !repeated.order_ids.empty())) {
-      repeated.revoked_ids = intent_.revoked_ids;
-      plan_.ledger.set_repeated_orders(std::move(repeated));
-    }
+    if (plan_.ledger.get_duty().is_pending()) add_delegation();
+    record_repeated_orders(repeated);
     return is_stored_;
   }
 
  private:
+  /// Keeps those of earlier commands, which the operator may repeat later.
+  void record_repeated_orders(const RepeatedOrders& orders) {
+    RepeatedOrders record = plan_.ledger.get_repeated_orders();
+    record.is_from_rotation = orders.has_orders() && is_plain_rotation(intent_);
+    record.is_from_delegation = orders.has_orders() && intent_.delegation;
+    if (orders.has_orders()) {
+      record.revoked_ids.insert(intent_.revoked_ids.begin(), intent_.revoked_ids.end());
+      record.order_ids.insert(orders.order_ids.begin(), orders.order_ids.end());
+      record.has_table |= orders.has_table;
+      record.has_delegation |= orders.has_delegation;
+      record.is_from_table |= intent_.table && intent_.revoked_ids.empty();
+    }
+    plan_.ledger.set_repeated_orders(std::move(record));
+  }
+
   Result<> add_requested_order() {
     const bool is_table_carried =
         table_ && (intent_.table ||
@@ -128,6 +161,7 @@ class PlanBuilder {
   void add_delegation() {
     const DutyLedger& duty = plan_.ledger.get_duty();
     add_order(draft_delegation(duty.get_newest(), duty.get_void_serial()));
+    plan_.ledger.set_delegation_pending(false);
   }
 
   void add_order(OrderDraft draft) {
@@ -231,7 +265,9 @@ bool OrderPlan::has_table() const {
 
 Result<OrderPlan> plan_orders(const OrderLedger& ledger, const OrderIntent& intent,
                               std::unique_ptr<NodeModel> node) {
-  OrderPlan plan{.ledger = ledger,
+  OrderLedger compacted_ledger = ledger;
+  if (may_repeat_command(ledger, intent)) compacted_ledger.requeue_repeated_orders();
+  OrderPlan plan{.ledger = compacted_ledger,
                  .node = node ? std::move(node) : std::make_unique<NodeModel>(ledger)};
   const bool is_table_stored = plan.node->has_table_version(ledger.get_assignments().version);
   FIELDMESH_TRY_ASSIGN(bool has_room,
@@ -242,7 +278,6 @@ Result<OrderPlan> plan_orders(const OrderLedger& ledger, const OrderIntent& inte
                                  ? is_cancellation(intent)
                                  : !intent.revoked_ids.empty() || intent.rotation_count;
   const std::size_t max_ended_count = may_end_moves ? intent.endable_ids.size() : 0;
-  OrderLedger compacted_ledger = ledger;
   if (!is_table_stored) compacted_ledger.record_pending_table();
   for (std::size_t ended_count = 0; !has_room;) {
     if (!compacted_ledger.merge_smallest_orders()) {

@@ -2,8 +2,9 @@
 //
 // A node that has every submitted order, and then receives those of a plan in sequence, stores each
 // of them and ends in the state of the plan's ledger. So a plan first repeats what the nodes may
-// lack after a withdrawal. If the NodeModel has no room, it compacts the log, then ends moves for a
-// revocation or a rotation, and otherwise fails.
+// lack after a withdrawal, or after the loss of the output that the intent may repeat. If the
+// NodeModel has no room, it compacts the log, then ends moves for a revocation or a rotation, and
+// otherwise fails.
 #pragma once
 
 #include "authority/node_model.h"
@@ -36,6 +37,9 @@ struct OrderIntent {
   std::vector<NodeId> endable_ids;
   /// The nodes may have a newer table than the ledger, so the plan adds none of its own accord.
   bool is_table_outdated = false;
+  /// A repetition of the command would not have `revoked_ids`, because the ledger revokes them
+  /// then.
+  bool has_implicit_ids = false;
 };
 
 struct PlannedOrder {

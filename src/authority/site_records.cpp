@@ -232,6 +232,12 @@ bool can_replace_site_list(const std::filesystem::path& path, const AuthoritySta
   return list && list->first == encode_hex(state.root_key) && list->second <= state.site_revision;
 }
 
+bool has_withdrawn_id(const std::filesystem::path& path, const AuthorityState& state) {
+  const Result<SiteList> list = load_site_document(path, state.root_key);
+  return list && std::ranges::any_of(list->revoked_ids,
+                                     [&](NodeId id) { return state.withdrawn_ids.contains(id); });
+}
+
 Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& state) {
   FIELDMESH_TRY_ASSIGN(SiteRecords records,
                        load_document(path, kSiteListFormat, convert_site_records));

@@ -31,4 +31,7 @@ bool can_replace_site_list(const std::filesystem::path& path, const AuthoritySta
 /// network or is older than the unlocked `state`. Discard `state` after an error.
 [[nodiscard]] Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& state);
 
+/// True if the list at `path` revokes one of AuthorityState::withdrawn_ids.
+bool has_withdrawn_id(const std::filesystem::path& path, const AuthorityState& state);
+
 }  // namespace fieldmesh

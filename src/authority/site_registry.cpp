@@ -52,8 +52,12 @@ std::vector<NodeId> SiteRegistry::find_ids_by_name(std::string_view name) const 
 Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
   FIELDMESH_TRY(check_replacements(roster));
   RosterChanges changes;
-  changes.continued_ids = continue_revoked_sites(roster);
-  const NodeIdSet continued_ids(changes.continued_ids.begin(), changes.continued_ids.end());
+  FIELDMESH_TRY_ASSIGN(const Origins origins, continue_revoked_sites(roster));
+  NodeIdSet new_ids;
+  for (const auto& [id, origin] : origins) {
+    changes.continued_ids.push_back(id);
+    if (origin == Origin::kNew) new_ids.insert(id);
+  }
   const std::vector<Site> previous_sites = sites_;
   const auto is_revoked_pump = [&](NodeId id) {
     const Site* const site = find_site(id);  // Resolves the id of a replaced pump.
@@ -71,8 +75,8 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
     }
     if (!entry.has_explicit_pump && is_revoked_pump(entry.pump_id) && !pumps.empty())
       entry.pump_id = find_nearest_pump(entry, pumps).value_or(entry.pump_id);
-    FIELDMESH_TRY(add_context(fmt::format("row {}", entry.row_number),
-                              merge_entry(entry, continued_ids.contains(entry.id))));
+    FIELDMESH_TRY(
+        add_context(fmt::format("row {}", entry.row_number), merge_entry(entry, origins)));
     changes.active_ids.push_back(entry.id);
   }
   FIELDMESH_TRY(check_device_counts());
@@ -105,11 +109,11 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
   // In a run with a relocation, the stated time is that one's.
   if (relocated_ids_.empty()) changes.redated_moves = relocation_time_.correct_future_times(sites_);
 
-  changes.added_count = sites_.size() - previous_sites.size() + continued_ids.size();
+  changes.added_count = sites_.size() - previous_sites.size() + new_ids.size();
   for (const NodeId id : changes.active_ids) {
     const std::size_t index = site_indices_.at(id);
-    if (index >= previous_sites.size() || sites_[index] == previous_sites[index] ||
-        continued_ids.contains(id))
+    if (index >= previous_sites.size() || new_ids.contains(id) ||
+        (sites_[index] == previous_sites[index] && !origins.contains(id)))
       continue;
     ++changes.updated_count;
     if (sites_[index].pump_id != previous_sites[index].pump_id)
@@ -120,38 +124,73 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
   return changes;
 }
 
-std::vector<NodeId> SiteRegistry::continue_revoked_sites(const Roster& roster) {
-  std::set<const Site*> listed_sites;
-  std::map<std::wstring, std::size_t> new_row_counts;
-  for (const RosterEntry& entry : roster) {
-    const Site* const site = find_site(entry.id);
-    listed_sites.insert(site);
-    if (site == nullptr) ++new_row_counts[fold_name(entry.name)];
+std::optional<SiteRegistry::Origin> SiteRegistry::find_origin(const RosterEntry& entry) const {
+  if (entry.role != Role::kController || entry.is_spare || revoked_ids_.contains(entry.id))
+    return std::nullopt;
+  const Site* const site = find_site(entry.id);
+  if (site == nullptr) return Origin::kNew;
+  if (site->role != Role::kController) return std::nullopt;
+  if (site->is_spare) {
+    const bool is_installed = entry.has_spare_column || (entry.position && !site->position);
+    return is_installed ? std::optional(Origin::kSpare) : std::nullopt;
   }
-  std::vector<NodeId> ids;
+  // The record of a device that has replaced another also holds that one's history.
+  const bool has_moved =
+      site->replaced_ids.empty() && (site->name.empty() ? !site->position : is_move(*site, entry));
+  return has_moved ? std::optional(Origin::kOtherSite) : std::nullopt;
+}
+
+Result<SiteRegistry::Origins> SiteRegistry::continue_revoked_sites(const Roster& roster) {
+  NodeIdSet listed_ids;
+  std::vector<std::pair<const RosterEntry*, Origin>> arrivals;
+  std::map<std::wstring, std::size_t> arrival_counts;
   for (const RosterEntry& entry : roster) {
-    if (entry.role != Role::kController || entry.is_spare || find_site(entry.id) != nullptr ||
-        revoked_ids_.contains(entry.id))
-      continue;
-    const std::vector<NodeId> named_ids = find_ids_by_name(entry.name);
-    const bool is_name_unique = named_ids.size() == 1 && new_row_counts[fold_name(entry.name)] == 1;
+    if (const Site* const site = find_site(entry.id)) listed_ids.insert(site->id);
+    const std::optional<Origin> origin = find_origin(entry);
+    if (origin) arrivals.emplace_back(&entry, *origin);
+    if (origin || find_site(entry.id) == nullptr) ++arrival_counts[fold_name(entry.name)];
+  }
+  Origins origins;
+  for (const auto& [entry, origin] : arrivals) {
+    std::vector<NodeId> named_ids = find_ids_by_name(entry->name);
+    std::erase(named_ids, entry->id);
+    const bool is_name_unique =
+        named_ids.size() == 1 && arrival_counts[fold_name(entry->name)] == 1;
     for (const NodeId id : named_ids) {
-      Site& site = sites_[site_indices_.at(id)];
-      const bool is_near = site.position && entry.position && !is_distant(site, entry);
+      const Site& site = *find_site(id);
+      const bool is_near = site.position && entry->position && !is_distant(site, *entry);
       if (site.role != Role::kController || site.is_spare || !revoked_ids_.contains(site.id) ||
-          listed_sites.contains(&site) || !(is_name_unique || is_near))
+          listed_ids.contains(site.id) || !(is_name_unique || is_near))
         continue;
-      site.replaced_ids.push_back(std::exchange(site.id, entry.id));
-      site.name = entry.name;
-      site.public_key = entry.public_key;
-      site.is_out_of_service = false;
-      site.former_pump_ids.clear();
-      ids.push_back(entry.id);
+      FIELDMESH_TRY(
+          add_context(fmt::format("row {}", entry->row_number), continue_site(id, *entry)));
+      origins.emplace(entry->id, origin);
       break;
     }
   }
-  if (!ids.empty()) rebuild_indices();
-  return ids;
+  if (!origins.empty()) rebuild_indices();
+  return origins;
+}
+
+Result<> SiteRegistry::continue_site(NodeId revoked_id, const RosterEntry& entry) {
+  Site device{.public_key = entry.public_key};
+  if (const auto index = site_indices_.find(entry.id); index != site_indices_.end()) {
+    Site& own_site = sites_[index->second];
+    // An earlier roster has named the spare's destination, which is no site that it leaves.
+    if (own_site.is_spare && fold_name(own_site.name) == fold_name(entry.name))
+      own_site.name.clear();
+    device = own_site;
+    FIELDMESH_TRY(release_spare({.old_id = revoked_id, .new_id = entry.id, .is_spare = true}));
+  }
+  Site& site = sites_[site_indices_.at(revoked_id)];
+  site.replaced_ids.push_back(std::exchange(site.id, entry.id));
+  site.name = entry.name;
+  site.public_key = device.public_key;
+  site.is_out_of_service = false;
+  // A provisioned device has an identity that names its own pump.
+  if (device.id != kNoNode) site.pump_id = device.pump_id;
+  site.former_pump_ids = device.former_pump_ids;
+  return {};
 }
 
 std::vector<NodeId> SiteRegistry::update_retired_sites(const Roster& roster) {
@@ -176,7 +215,7 @@ std::vector<NodeId> SiteRegistry::update_retired_sites(const Roster& roster) {
   return ids;
 }
 
-Result<> SiteRegistry::merge_entry(const RosterEntry& entry, bool is_successor) {
+Result<> SiteRegistry::merge_entry(const RosterEntry& entry, const Origins& origins) {
   const auto [index, is_new] = site_indices_.emplace(entry.id, sites_.size());
   if (is_new) {
     Site new_site{.id = entry.id, .role = entry.role, .public_key = entry.public_key};
@@ -207,9 +246,13 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry, bool is_successor) 
     site.is_spare = entry.is_spare && (was_spare || site.replaced_ids.empty());
 
   // Adding a nearer pump must not silently reassign a controller that is already installed.
-  const bool is_new_device = is_new || is_successor;
+  const auto has_origin = [&](Origin origin) {
+    return origins.contains(entry.id) && origins.at(entry.id) == origin;
+  };
+  const bool is_new_device = is_new || has_origin(Origin::kNew);
   const bool is_installed_now =
-      is_new_device || (was_spare && entry.position && (has_new_position || !site.is_spare));
+      is_new_device || (has_origin(Origin::kSpare) && entry.position) ||
+      (was_spare && entry.position && (has_new_position || !site.is_spare));
   if (site.role == Role::kPump || (!is_installed_now && !entry.has_explicit_pump)) return {};
   const Site* const pump = find_site(entry.pump_id);  // Resolves the id of a replaced pump.
   const NodeId pump_id = pump != nullptr ? pump->id : entry.pump_id;

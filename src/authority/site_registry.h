@@ -22,7 +22,7 @@ struct RosterChanges {
   std::vector<NodeId> skipped_ids;
   /// Revoked controllers whose rows this roster is the first to lack.
   std::vector<NodeId> retired_ids;
-  /// New controllers that continue the site of a revoked one.
+  /// Controllers that continue the site of a revoked one.
   std::vector<NodeId> continued_ids;
   /// The result of RelocationTime::correct_future_times().
   std::vector<FormerSite> redated_moves;
@@ -80,11 +80,18 @@ class SiteRegistry {
   [[nodiscard]] Result<> check_device_counts() const;
 
  private:
-  /// Gives each new controller the site of its name, if that site's controller is revoked and its
-  /// row is gone. Returns the ids of those new controllers.
-  std::vector<NodeId> continue_revoked_sites(const Roster& roster);
-  /// `is_successor` is true for such a controller.
-  Result<> merge_entry(const RosterEntry& entry, bool is_successor);
+  /// What a controller was before it came to its site.
+  enum class Origin : std::uint8_t { kNew, kSpare, kOtherSite };
+  using Origins = std::map<NodeId, Origin>;
+
+  /// Returns nullopt unless `entry` installs a controller at a site.
+  std::optional<Origin> find_origin(const RosterEntry& entry) const;
+  /// Gives each controller that `roster` installs the site of its name, if that site's controller
+  /// is revoked and its row is gone. Returns those controllers.
+  Result<Origins> continue_revoked_sites(const Roster& roster);
+  Result<> continue_site(NodeId revoked_id, const RosterEntry& entry);
+  /// `origins` is the result of continue_revoked_sites().
+  Result<> merge_entry(const RosterEntry& entry, const Origins& origins);
   Result<> check_replacements(const Roster& roster) const;
   Result<std::optional<PublicKey>> release_spare(const Replacement& replacement);
   Result<> install_replacement(const Replacement& replacement);

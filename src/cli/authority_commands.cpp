@@ -360,6 +360,7 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
     // A pump's count is only a lower bound, so it falls if it may include `id`.
     std::vector<Site> sites = state.sites;
     for (Site& site : sites) {
+      if (site.id == id) site.is_retired = false;
       const auto ids = state.revoked_ids_at_issue.find(site.id);
       if (site.revoked_count_at_issue == 0 ||
           (ids != state.revoked_ids_at_issue.end() && !ids->second.contains(id)))
@@ -379,7 +380,18 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
         fmt::join(state.unreported_reassigned_ids, ", "));
   }
   FIELDMESH_TRY(SiteRegistry(state.sites, state.ledger.get_revoked_ids()).check_device_counts());
+  // A pump that starts with such a list waits for an order that revokes the id.
+  const std::filesystem::path list_path = options.authority.get_site_list_path(state);
+  const bool writes_list = !state.is_restored && can_replace_site_list(list_path, state) &&
+                           has_withdrawn_id(list_path, state);
+  if (writes_list) prepare_site_list(state);
   FIELDMESH_TRY(store.save_state());
+  if (writes_list) {
+    FIELDMESH_TRY(add_context("the ids are withdrawn; run `provision` for the new sites.json",
+                              save_site_records(list_path, state)));
+    text += fmt::format("\nRemoved the revocations from {}. Copy it to every pump.",
+                        list_path.lexically_normal().native());
+  }
   print_state(output, text, state);
   return {};
 }

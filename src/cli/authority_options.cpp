@@ -65,10 +65,14 @@ void AuthorityOptions::add_options(CLI::App& command) {
   passphrase_source.add_option(command);
 }
 
+std::filesystem::path AuthorityOptions::get_site_list_path(const AuthorityState& state) const {
+  return std::filesystem::path(directory) / state.site_list_path;
+}
+
 Result<AuthorityStore> AuthorityOptions::open_store() const {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, AuthorityStore::open_directory(directory));
   AuthorityState& state = store.get_state();
-  detect_outdated_state(std::filesystem::path(directory) / state.site_list_path, state);
+  detect_outdated_state(get_site_list_path(state), state);
   return store;
 }
 

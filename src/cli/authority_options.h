@@ -48,6 +48,8 @@ struct AuthorityOptions {
   void add_directory_option(CLI::App& command);
   /// Adds --authority and --passphrase-file.
   void add_options(CLI::App& command);
+  /// Where the authority of `state` has last written its site list.
+  std::filesystem::path get_site_list_path(const AuthorityState& state) const;
 
   [[nodiscard]] Result<AuthorityStore> open_store() const;
   /// As open_store(), for a command that depends on the farm's present devices and moves.

@@ -76,7 +76,8 @@ std::string describe_voiding(const DutyOptions& options) {
 
 /// Asks to confirm `action` and the revocations of `intent`, and signs it.
 Result<Signing> sign_duty_intent(const DutyOptions& options, AuthorityState& state,
-                                 const OrderIntent& intent, const std::string& action) {
+                                 OrderIntent intent, const std::string& action) {
+  intent.has_implicit_ids = options.order_list_file.empty();
   FIELDMESH_TRY(check_order_file(options.order_file));
   const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
   FIELDMESH_TRY_ASSIGN(OrderPreview preview, preview_order(registry, state, intent));
@@ -95,8 +96,7 @@ Result<> finish_signing(const DutyOptions& options, AuthorityStore& store, const
                         Output& output) {
   AuthorityState& state = store.get_state();
   state.ledger = signing.ledger;
-  const std::filesystem::path list_path =
-      std::filesystem::path(options.authority.directory) / state.site_list_path;
+  const std::filesystem::path list_path = options.authority.get_site_list_path(state);
   const bool writes_list =
       !signing.taken_ids.empty() && !state.is_restored && can_replace_site_list(list_path, state);
   if (writes_list) prepare_site_list(state);

@@ -71,6 +71,10 @@ std::string format_preview(const SiteRegistry& registry, const OrderLedger& ledg
   if (plan.has_table()) list_assignments(registry, table, next.table, lines);
   if (intent.standbys || next.standbys != ledger.get_assignments().standbys)
     lines.push_back("The order sets these standbys:\n" + format_standbys(registry, next.standbys));
+  if (!intent.delegation && plan.orders.back().draft.kind == OrderKind::kDelegation) {
+    lines.push_back(fmt::format("The order repeats the duty key's serial {}.",
+                                plan.ledger.get_duty().get_serial()));
+  }
   if (!plan.ended_move_ids.empty()) {
     lines.push_back(fmt::format(
         "WARNING: nodes have no room for this order beside every move, so it ends the moves of {} "

@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "authority/authority_store.h"
 #include "authority_commands/operated_farm.h"
 #include "core/epoch/standbys.h"
 #include "host/site_list.h"
@@ -91,6 +92,117 @@ TEST_F(CommandTest, OrderAfterAWithdrawalCarriesWhatTheNodesLack) {
   farm.run_command("authority withdraw 70");
   farm.submit_command("rotate");
   EXPECT_TRUE(farm.get_log().is_revoked(NodeId{71}));
+}
+
+TEST_F(CommandTest, RepeatedCommandCarriesWhatItsLostOutputHad) {
+  farm.provision_rows("12,controller,0,,0\n");
+  std::uint32_t id = 100;
+  for (const std::string command :
+       {"move 11 --to 2", "move 11 --back", "standby 1 --none", "revoke --allow-unknown 50",
+        "replace 12 --with 13", "rotate"}) {
+    id += 2;
+    farm.run_command(fmt::format("revoke --allow-unknown {} {} --yes", id, id + 1));
+    farm.run_command(fmt::format("replace 3 --with {} --yes", 1000 + id));
+    farm.run_command(fmt::format("authority withdraw 3 {}", id));
+    for (int count = 0; count < 2; ++count) farm.run_command(command + " --yes");
+    farm.submit_command(command);
+    EXPECT_TRUE(farm.get_log().is_revoked(NodeId{id + 1})) << command;
+  }
+}
+
+TEST_F(CommandTest, CommandThatIsRepeatedAfterOthersCarriesWhatItsLostOutputHad) {
+  farm.run_command("revoke --allow-unknown 50 51 --yes");
+  farm.run_command("authority withdraw 50");
+  farm.run_command("move 11 --to 2 --yes");
+  farm.store_orders(farm.run_command("rotate"));
+  farm.submit_command("move 11 --to 2");
+  EXPECT_TRUE(farm.get_log().is_revoked(NodeId{51}));
+  EXPECT_THAT(farm.submit_command("move 11 --to 3").at("listed_ids"), IsEmpty());
+}
+
+TEST_F(CommandTest, RepeatedCancellationTakesOverTheRecoveredIds) {
+  farm.submit_command("authority delegate duty.key --limit 5");
+  farm.submit_duty_order(farm.run_command("revoke --duty-key duty.key 11 --yes"));
+  farm.run_command("authority recover --yes --assume-current " + farm.write_order_list());
+  farm.has_unknown_duty_order = false;
+  farm.run_command("authority cancel-duty-key --yes");
+  EXPECT_EQ(farm.submit_command("authority cancel-duty-key").at("listed_ids"), Json{11});
+}
+
+TEST_F(CommandTest, DelegationOfTheFarmReplacesARefusedCancellation) {
+  farm.submit_command("authority delegate first.key --limit 5");
+  farm.run_command("authority backup backup.json");
+  farm.submit_command("authority delegate second.key --limit 5");
+  for (const std::string command :
+       {"authority recover --assume-current", "authority cancel-duty-key"}) {
+    std::filesystem::remove_all("authority");
+    farm.run_command("authority restore backup.json");
+    ASSERT_FALSE(
+        farm.try_store_orders(farm.run_command("authority cancel-duty-key --void 1 --yes")));
+    const Json result = farm.run_command(command + " --yes " + farm.write_order_list());
+    if (result.contains("order")) farm.store_orders(result);
+    farm.run_command("authority recover --yes --assume-current " + farm.write_order_list());
+    farm.submit_command("rotate");
+    EXPECT_EQ(farm.run_command("authority status").at("duty_key").at("closed"), false);
+  }
+}
+
+TEST_F(CommandTest, TakeOverRepeatsARefusedCancellation) {
+  farm.submit_command("authority delegate duty.key --limit 5");
+  farm.submit_duty_order(farm.run_command("revoke --duty-key duty.key 11 --yes"));
+  ASSERT_FALSE(farm.try_store_orders(farm.run_command("authority cancel-duty-key --void 1 --yes")));
+  farm.has_unknown_duty_order = false;
+  farm.submit_command("authority take-over " + farm.write_order_list());
+  EXPECT_EQ(farm.get_log().get_duty_log().get_void_serial(), 1);
+}
+
+TEST_F(CommandTest, WithdrawalRemovesTheIdFromTheSiteList) {
+  const auto read_list = [] { return Json::parse(std::ifstream("identities/sites.json")); };
+  farm.run_command("revoke 11 --yes");
+  farm.provision_rows("");
+  const Json list = read_list();
+  ASSERT_EQ(list.at("revoked_ids"), Json{11});
+  farm.run_command("authority withdraw 11");
+  EXPECT_THAT(read_list().at("revoked_ids"), IsEmpty());
+  EXPECT_GT(read_list().at("revision"), list.at("revision"));
+  EXPECT_FALSE(load_site_list("identities/sites.json").value().back().is_retired);
+}
+
+TEST_F(CommandTest, ManyWithdrawalsInARowSuggestNoMissedMove) {
+  farm.submit_command("move 11 --to 2");
+  const AssignmentTableId table_id = get_table_id();
+  for (std::uint32_t new_id = 20; new_id < 40; ++new_id) {
+    farm.run_command(fmt::format("replace 2 --with {} --yes", new_id));
+    farm.run_command("authority withdraw 2");
+  }
+  farm.submit_command("standby 1 --none");
+  EXPECT_FALSE(farm.get_log().may_have_missed_move(table_id, NodeId{11}, NodeId{1}));
+}
+
+TEST_F(CommandTest, WithdrawalWithoutAStoredHistorySuggestsOnlyRealMoves) {
+  farm.submit_command("move 11 --to 2");
+  const AssignmentTableId first_table_id = get_table_id();
+  farm.submit_command("move 11 --to 3");
+  farm.submit_command("move 11 --to 2");
+  const AssignmentTableId last_table_id = get_table_id();
+  farm.run_command("replace 2 --with 20 --yes");
+  farm.run_command("replace 20 --with 21 --yes");
+  {
+    // As in a file of version 5.
+    AuthorityStore store = AuthorityStore::open_directory("authority").value();
+    AuthorityState& state = store.get_state();
+    ASSERT_TRUE(unlock_authority(state, "test passphrase"));
+    AssignmentRecord record = state.ledger.get_assignments();
+    record.previous_histories.clear();
+    state.ledger =
+        OrderLedger(0, {{NodeId{2}}, {NodeId{20}}}, state.ledger.get_token_index(), record);
+    ASSERT_TRUE(store.save_state());
+  }
+  // The second order repeats id 2, which therefore needs two withdrawals.
+  farm.run_command("authority withdraw 20 2 2");
+  farm.submit_command("rotate");
+  EXPECT_FALSE(farm.get_log().may_have_missed_move(last_table_id, NodeId{11}, NodeId{1}));
+  EXPECT_TRUE(farm.get_log().may_have_missed_move(first_table_id, NodeId{11}, NodeId{1}));
 }
 
 TEST_F(CommandTest, WithdrawnReplacementsSuggestNoMissedMove) {
@@ -264,6 +376,33 @@ TEST_F(RosterCommandTest, RevokedPumpIsNeverTheNearest) {
   provision_roster("");
   farm.run_command("revoke 1 --yes");
   EXPECT_EQ(provision_roster("11,controller,Ford,10,0,\n").back().pump_id, NodeId{2});
+}
+
+TEST_F(RosterCommandTest, SpareContinuesTheSiteOfARevokedController) {
+  provision_roster(
+      "11,controller,Ford,10,0,\n12,controller,Weir,9000,9,\n"
+      "40,controller,,,,yes\n41,controller,Shed,500,0,yes\n");
+  farm.run_command("revoke 11 12 --yes");
+  const std::vector<Site> sites =
+      provision_roster("40,controller,Ford,10,0,\n41,controller,Weir,9000,9,\n");
+  ASSERT_EQ(sites.size(), 4U);
+  for (const std::uint32_t index : {0, 1}) {
+    const Site& site = sites[2 + index];
+    EXPECT_EQ(site.id, NodeId{40 + index});
+    EXPECT_THAT(site.replaced_ids, ElementsAre(NodeId{11 + index}));
+    EXPECT_EQ(site.pump_id, NodeId{1 + index});
+    EXPECT_FALSE(site.is_retired || site.is_spare);
+  }
+}
+
+TEST_F(RosterCommandTest, InstalledControllerContinuesTheSiteOfARevokedController) {
+  provision_roster("11,controller,Ford,10,0,\n12,controller,Weir,900,0,\n");
+  farm.run_command("revoke 11 --yes");
+  const std::vector<Site> sites = provision_roster("12,controller,Ford,10,0,\n");
+  ASSERT_EQ(sites.size(), 3U);
+  EXPECT_THAT(sites.back().replaced_ids, ElementsAre(NodeId{11}));
+  ASSERT_EQ(sites.back().former_sites.size(), 1U);
+  EXPECT_EQ(sites.back().former_sites[0].name, "Weir");
 }
 
 TEST_F(RosterCommandTest, NewRowContinuesTheSiteOfARevokedController) {

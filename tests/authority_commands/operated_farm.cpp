@@ -3,7 +3,9 @@
 #include <fstream>
 
 #include "authority/order_list.h"
+#include "client/request.h"
 #include "core/epoch/standbys.h"
+#include "daemon/duty_checks.h"
 #include "host/credential.h"
 #include "host/identity_file.h"
 #include "host/json_document.h"
@@ -66,9 +68,22 @@ void OperatedFarm::store_order(ByteView order) {
     require(remote_log_->add_order(order) == result, "the remote node has refused an order");
 }
 
-void OperatedFarm::store_orders(const Json& result) {
+bool OperatedFarm::try_store_orders(const Json& result) {
   const std::vector<ByteVector> orders = read_orders(result.at("order")).value();
-  for (const ByteVector& order : orders) store_order(order);
+  try {
+    for (const ByteVector& order : orders) {
+      daemon::check_delegation(*local_log_, root_key_, order);
+      store_order(order);
+    }
+  } catch (const client::RequestFailure& failure) {
+    transcript_ += fmt::format("# refused: {}\n", failure.what());
+    return false;
+  }
+  return true;
+}
+
+void OperatedFarm::store_orders(const Json& result) {
+  require(try_store_orders(result), "the node has refused a delegation");
 }
 
 void OperatedFarm::submit_orders(const Json& result) {

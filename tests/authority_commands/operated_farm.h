@@ -38,6 +38,8 @@ class OperatedFarm : Observer {
   void submit_orders(const Json& result);
   /// As submit_orders(), without the comparison with the authority.
   void store_orders(const Json& result);
+  /// As store_orders(), but returns false if the daemon's checks refuse a delegation.
+  bool try_store_orders(const Json& result);
   void submit_duty_order(const Json& result);
 
   /// Provisions a roster of the installed pumps and `rows`, which have id, role, x_m, spare and

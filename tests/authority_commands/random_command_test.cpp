@@ -25,13 +25,14 @@ class RandomOperator {
     provision_farm();
     using Action = void (RandomOperator::*)();
     std::vector<Action> actions{
-        &RandomOperator::revoke_device,   &RandomOperator::revoke_unknown_ids,
-        &RandomOperator::rotate_key,      &RandomOperator::move_devices,
-        &RandomOperator::return_devices,  &RandomOperator::choose_standbys,
-        &RandomOperator::replace_device,  &RandomOperator::replace_device,
-        &RandomOperator::add_device,      &RandomOperator::withdraw_mistake,
-        &RandomOperator::change_duty_key, &RandomOperator::use_duty_key,
-        &RandomOperator::take_over_ids,   &RandomOperator::restore_authority};
+        &RandomOperator::revoke_device,    &RandomOperator::revoke_unknown_ids,
+        &RandomOperator::rotate_key,       &RandomOperator::move_devices,
+        &RandomOperator::return_devices,   &RandomOperator::choose_standbys,
+        &RandomOperator::replace_device,   &RandomOperator::replace_device,
+        &RandomOperator::add_device,       &RandomOperator::withdraw_mistake,
+        &RandomOperator::change_duty_key,  &RandomOperator::use_duty_key,
+        &RandomOperator::take_over_ids,    &RandomOperator::restore_authority,
+        &RandomOperator::withdraw_mistake, &RandomOperator::void_without_orders};
     if (is_large_) {
       actions.insert(actions.end(), 4, &RandomOperator::revoke_unknown_ids);
       actions.insert(actions.end(), 3, &RandomOperator::move_many_controllers);
@@ -61,6 +62,13 @@ class RandomOperator {
   }
   std::size_t count_revoked_ids() const { return farm.get_log().get_state().revoked_count; }
 
+  /// Sometimes loses the output, and repeats the command. Returns nullopt if it is refused.
+  std::optional<Json> sign_command(const std::string& command) {
+    std::optional<Json> result = farm.try_command(command + " --yes");
+    while (result && draw_below(4) == 0) result = farm.run_command(command + " --yes");
+    return result;
+  }
+
   void provision_farm() {
     const std::size_t pump_count = 1 + draw_below(draw_below(4) == 0 ? 12 : 4);
     std::string rows;
@@ -89,7 +97,7 @@ class RandomOperator {
     const Json status = farm.run_command("authority status");
     const bool has_high_ids = max_unknown_id_ == kMaxNodeId;
     const bool has_room = new_id_count * (has_high_ids ? 2 : 1) <= status.at("remaining_id_count");
-    std::optional<Json> result = farm.try_command(command + " --yes");
+    std::optional<Json> result = sign_command(command);
     const bool has_retired_keys =
         !status.at("duty_key").is_null() && !status.at("duty_key").at("retired").empty();
     const bool exceeds_limit = count_revoked_ids() + new_id_count > kMaxRevokedCount;
@@ -139,10 +147,14 @@ class RandomOperator {
     }
   }
 
-  void rotate_key() { farm.submit_command(draw_below(3) == 0 ? "rotate --cumulative" : "rotate"); }
+  void rotate_key() {
+    const auto result = sign_command(draw_below(3) == 0 ? "rotate --cumulative" : "rotate");
+    OperatedFarm::require(result.has_value(), "a rotation was refused");
+    farm.submit_orders(result.value_or(Json()));
+  }
 
   void submit_if_signed(const std::string& command) {
-    if (const auto result = farm.try_command(command + " --yes")) farm.submit_orders(*result);
+    if (const auto result = sign_command(command)) farm.submit_orders(*result);
   }
 
   void move_devices() {
@@ -179,7 +191,7 @@ class RandomOperator {
     const std::string command = draw_element<std::string>(
         {"standby --nearest", "standby --none", fmt::format("standby {} --none", pump_id),
          fmt::format("standby {} --to {}", pump_id, draw_element(ids))});
-    const auto result = farm.try_command(command + " --yes");
+    const auto result = sign_command(command);
     if (!result) return;
     farm.submit_orders(*result);
     for (const NodeId id : farm.list_ids(Role::kController)) {
@@ -207,7 +219,7 @@ class RandomOperator {
     const std::string command =
         fmt::format("replace {} --with {} {}", old_id, new_id, spare_ids.empty() ? "" : "--spare");
     // A duty key that could revoke a spare pump, or a full table, is a reason to refuse it.
-    return {new_id, farm.try_command(command + " --yes")};
+    return {new_id, sign_command(command)};
   }
 
   std::optional<std::vector<NodeId>> find_signed_standbys(NodeId pump_id) const {
@@ -233,8 +245,10 @@ class RandomOperator {
     if (draw_below(2) == 0) {
       const NodeIdSet ids = draw_unknown_ids(1 + draw_below(3));
       const std::string list = fmt::to_string(fmt::join(ids, " "));
-      if (sign_revocation("revoke --allow-unknown " + list, ids.size()))
-        farm.run_command("authority withdraw " + list);
+      if (sign_revocation("revoke --allow-unknown " + list, ids.size())) {
+        farm.run_command("authority withdraw " +
+                         (draw_below(2) == 0 ? list : fmt::to_string(*ids.begin())));
+      }
       farm.provision_rows("");
       return;
     }
@@ -253,13 +267,46 @@ class RandomOperator {
                                                         key_count_ + 1, 1 + draw_below(25));
     if (!duty_key.is_null() && draw_below(2) == 0)
       command += " --void " + duty_key.at("serial").dump();
+    command += " " + farm.write_order_list();
+    // `delegate` needs a new file each time.
     const auto result =
-        farm.try_command(fmt::format("{} {} --yes", command, farm.write_order_list()));
+        is_cancellation ? sign_command(command) : farm.try_command(command + " --yes");
     if (!result) return;
     has_duty_key_ = !is_cancellation;
     if (has_duty_key_) ++key_count_;
     farm.has_unknown_duty_order = false;
     farm.submit_orders(*result);
+  }
+
+  /// A node refuses this if the root has not taken over the key's ids.
+  void void_without_orders() {
+    const Json duty_key = farm.run_command("authority status").at("duty_key");
+    if (duty_key.is_null()) return;
+    const auto result =
+        sign_command("authority cancel-duty-key --void " + duty_key.at("serial").dump());
+    if (!result) return;
+    has_duty_key_ = false;
+    if (farm.try_store_orders(*result)) return;
+    const auto repeated = sign_command(
+        draw_element<std::string>({"authority take-over ", "authority cancel-duty-key "}) +
+        farm.write_order_list());
+    OperatedFarm::require(repeated.has_value(), "the advice of a refusal has failed");
+    farm.has_unknown_duty_order = false;
+    farm.submit_orders(repeated.value_or(Json()));
+  }
+
+  /// The backup may lack serials of the farm, so a node may refuse this.
+  void cancel_before_recovery() {
+    const Json duty_key = farm.run_command("authority status").at("duty_key");
+    if (duty_key.is_null()) return;
+    const std::string command = "authority cancel-duty-key ";
+    auto result = sign_command(
+        command + (draw_below(2) == 0 ? "--void " + duty_key.at("serial").dump() : ""));
+    if (!result) return;
+    has_duty_key_ = false;
+    if (farm.try_store_orders(*result)) return;
+    if (draw_below(2) == 0 && (result = sign_command(command + farm.write_order_list())))
+      farm.store_orders(*result);
   }
 
   void use_duty_key() {
@@ -271,10 +318,14 @@ class RandomOperator {
   }
 
   void take_over_ids() {
-    const auto result = farm.try_command("authority take-over --yes " + farm.write_order_list());
+    const auto result = sign_command("authority take-over " + farm.write_order_list());
     if (!result) return;
     farm.has_unknown_duty_order = false;
     farm.submit_orders(*result);
+  }
+
+  bool has_pending_delegation() {
+    return farm.run_command("authority status").at("duty_key").value("pending", false);
   }
 
   /// Either makes a backup, or loses the authority and recovers it from the last one.
@@ -284,11 +335,18 @@ class RandomOperator {
       farm.run_command("authority backup backup.json");
       return;
     }
+    // `recover` leaves the decision on an id that no node has to the operator.
+    if (farm.run_command("authority status").at("revoked_ids").size() != count_revoked_ids())
+      rotate_key();
     std::filesystem::remove_all("authority");
     farm.run_command("authority restore backup.json");
+    if (draw_below(2) == 0) cancel_before_recovery();
     farm.run_command("authority recover --yes --sites identities/sites.json " +
                      farm.write_order_list());
     farm.has_unknown_duty_order = false;
+    // The next order repeats a refused one that voids a key, and so needs the key's ids.
+    if (!farm.get_log().get_duty_log().get_ids().empty() && has_pending_delegation())
+      take_over_ids();
     rotate_key();
   }
 
