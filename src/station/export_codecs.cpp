@@ -1,5 +1,6 @@
 #include "station/export_codecs.h"
 
+#include "host/file.h"
 #include "station/restore.h"
 
 namespace fieldmesh::station {

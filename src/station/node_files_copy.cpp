@@ -113,7 +113,7 @@ RestoredOrders merge_orders(std::span<const PumpDirectory> sources, const PumpDi
 
 fs::path find_site_list_for_export(const PumpDirectory& directory) {
   const fs::path backup_path = directory.get_root() / kBackupSiteListName;
-  const fs::path path = find_site_list_path(directory.get_root());
+  fs::path path = find_site_list_path(directory.get_root());
   if (std::error_code error; fs::exists(path, error) || !fs::exists(backup_path)) return path;
   const nlohmann::json manifest = read_manifest(directory);
   const bool is_backup =
