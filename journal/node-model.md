@@ -19,7 +19,7 @@ So the two limits cannot both hold, and **the revocation wins**: it ends single 
 beyond about 43,000 revoked ids with 8,000 single moves. A move must leave room for 8,192 ids, so the next revocation never undoes it.
 
 **What remains.** Retired duty keys reserve up to 3,500 bytes each, for orders that the authority cannot know. A revocation does not use
-that reserve, because nodes that hold those orders would lose their key. It is refused and names `--void`. Ids above 319,487 still count twice.
+that reserve, because nodes that hold those orders would lose their key. It is [refused](bugs/retired-keys-take-room.md) and names `--void`. Ids above 319,487 still count twice.
 
 **Wrong guesses.**
 

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "authority/authority.h"
+#include "core/epoch/duty_fixture.h"
 #include "core/epoch/revocation_log.h"
 #include "flash/memory_flash.h"
 
@@ -211,6 +212,36 @@ INSTANTIATE_TEST_SUITE_P(HeavyPatterns, OrderCapacityTest,
                          testing::Values(IdPattern{16, 30}, IdPattern{1, 100},
                                          IdPattern{100, 400, kMaxNodeId}),
                          name_pattern);
+
+/// The reason why a revocation must not use DutyLedger::count_retired_bytes().
+TEST(RetiredKeyCapacityTest, NodeWithTheOrdersOfRetiredKeysRefusesALogWithoutTheirReserve) {
+  SystemEntropy entropy;
+  Authority authority(entropy);
+  Authority key_issuer = authority;
+  HostCrypto crypto;
+  MemoryFlash flash;
+  struct : Observer {
+  } observer;
+  const auto log =
+      std::make_unique<RevocationLog>(flash, crypto, authority.get_root_key(), observer);
+  std::uint32_t duty_id = 10;
+  for (std::uint8_t seed = 1; seed < kMaxDutySerialCount; ++seed) {
+    test::DelegatedKey key(key_issuer, kMaxDutyIdCount, {NodeId{1}}, seed);
+    ASSERT_TRUE(log->add_order(key.get_delegation()));
+    for (std::size_t count = 0; count < kMaxDutyIdCount; ++count)
+      ASSERT_TRUE(log->add_order(key.sign_ids({duty_id++})));
+  }
+  RevocationLog::Result result = OrderOutcome::kApplied;
+  // No two of these orders can be merged.
+  for (std::uint32_t first_id = 1000; result && first_id < 1015; ++first_id) {
+    std::vector<NodeId> ids;
+    while (ids.size() <= kMaxOrderIdCount / 2)
+      ids.push_back(static_cast<NodeId>(first_id + 77 * ids.size()));
+    result = log->add_order(authority.sign_revocation(ids).value().bytes);
+  }
+  EXPECT_EQ(result, tl::unexpected(OrderError::kLimitExceeded));
+  EXPECT_TRUE(log->is_missing_orders());
+}
 
 }  // namespace
 }  // namespace fieldmesh

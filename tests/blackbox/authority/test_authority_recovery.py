@@ -578,6 +578,8 @@ def test_authority_of_0_4_0_repeats_a_withdrawn_table_once(run_json):
     """It has withdrawn `replace 1 --with 9`, so no node has its table version."""
     shutil.copy(ARCHIVES / "authority_ff148ba6_withdrawal.json", "authority/authority.json")
 
-    first, second = (run_json("inspect", run_json("rotate")["order"]) for _ in range(2))
+    commands = (["rotate"], ["rotate"], ["revoke", "--allow-unknown", "500", "--yes"], ["rotate"])
+    orders = [run_json("inspect", run_json(*command)["order"]) for command in commands]
 
-    assert first["assignment_version"] == 1 and "assignment_version" not in second
+    # The second command may be the repetition of the first, whose output was lost.
+    assert [order.get("assignment_version") for order in orders] == [1, 1, None, None]
