@@ -194,11 +194,12 @@ AuthorityState convert_state(Json& document) {
   return state;
 }
 
-/// A delegation protects the pumps that it lists, and every higher id than its last.
-Result<> check_pumps_protected(const AuthorityState& state) {
-  const DutyLedger::Records& records = state.ledger.get_duty().get_records();
-  for (const Site& site : state.sites) {
-    if (site.role != Role::kPump || state.ledger.get_revoked_ids().contains(site.id)) continue;
+}  // namespace
+
+Result<> check_pumps_protected(const OrderLedger& ledger, const std::vector<Site>& sites) {
+  const DutyLedger::Records& records = ledger.get_duty().get_records();
+  for (const Site& site : sites) {
+    if (site.role != Role::kPump || ledger.get_revoked_ids().contains(site.id)) continue;
     for (auto entry = records.rbegin(); entry != records.rend(); ++entry) {
       const auto& [serial, duty] = *entry;
       if (!duty.can_revoke_id(site.id)) continue;
@@ -210,8 +211,6 @@ Result<> check_pumps_protected(const AuthorityState& state) {
   }
   return {};
 }
-
-}  // namespace
 
 void record_listed_ids(AuthorityState& state, const NodeIdSet& ids, NodeId replaced_id) {
   std::erase_if(state.revoked_by_replacement,
@@ -337,7 +336,7 @@ Result<> AuthorityStore::change_passphrase(const RootSecret& secret, std::string
 }
 
 Result<> AuthorityStore::save_state() {
-  FIELDMESH_TRY(check_pumps_protected(state_));
+  FIELDMESH_TRY(check_pumps_protected(state_.ledger, state_.sites));
   if (read_file(path_).value_or("") != format_state(state_))
     state_.changed_at = get_calendar_time();
   return write_file_atomically(path_, format_state(state_), {.mode = kSecretFileMode});

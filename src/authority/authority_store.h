@@ -63,6 +63,11 @@ struct AuthorityState {
 /// revocation. `replaced_id` is the id that this order itself replaces.
 void record_listed_ids(AuthorityState& state, const NodeIdSet& ids, NodeId replaced_id = kNoNode);
 
+/// Fails if a duty key could revoke one of the pumps. A delegation protects those that it lists,
+/// and every higher id than its last.
+[[nodiscard]] Result<> check_pumps_protected(const OrderLedger& ledger,
+                                             const std::vector<Site>& sites);
+
 /// The JSON form is an array of {"id", "public_key"}.
 nlohmann::ordered_json encode_retired_keys(const std::map<NodeId, PublicKey>& keys);
 /// Throws on invalid input.

@@ -1,23 +1,43 @@
 #include "cli/duty_revocation.h"
 
+#include <sys/stat.h>
+
 #include <iostream>
 
 #include "cli/order_report.h"
 #include "cli/terminal.h"
 
 namespace fieldmesh {
+namespace {
+
+/// Only the operator can tell whether the list is current.
+std::string describe_site_list(const std::string& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) return "";
+  return fmt::format(
+      "{} was written or copied at {}. If a device has been replaced since, its site's name "
+      "selects the former one.\n",
+      path, format_time(CalendarTime{std::chrono::seconds{status.st_mtime}}));
+}
+
+}  // namespace
 
 Result<> issue_duty_order(const DutyRevocation& options, DutyKeyFile file,
                           const SiteRegistry& registry, const NodeIdSet& ids, Output& output) {
   FIELDMESH_TRY(check_order_file(options.order_file));
-  FIELDMESH_TRY(record_duty_revocation(file, ids));
   const DutyState& state = file.record.state;
+  const NodeIdSet signed_ids(state.get_ids().begin(), state.get_ids().end());
+  FIELDMESH_TRY(record_duty_revocation(file, ids));
   const std::size_t remaining_count = state.get_delegation().id_limit - state.get_ids().size();
   std::string preview = fmt::format("The order permanently revokes {} device(s):\n", ids.size());
   for (const NodeId id : ids) {
-    preview += registry.get_sites().empty() ? fmt::format("  controller {}\n", id)
-                                            : fmt::format("  {}\n", name_device(registry, id));
+    const bool is_revoked = options.revoked_ids.contains(id) || signed_ids.contains(id);
+    preview += fmt::format(
+        "  {}{}\n",
+        registry.get_sites().empty() ? fmt::format("controller {}", id) : name_device(registry, id),
+        is_revoked ? " (already revoked)" : "");
   }
+  if (!options.site_list_file.empty()) preview += describe_site_list(options.site_list_file);
   preview += fmt::format("The duty key can then revoke {} more.", remaining_count);
   const nlohmann::ordered_json json{{"dry_run", options.is_dry_run},
                                     {"revoked_ids", ids},

@@ -12,6 +12,10 @@ struct DutyRevocation {
   std::string order_file;
   bool is_dry_run = false;
   bool is_confirmed = false;
+  /// Empty without a site list.
+  std::string site_list_file;
+  /// Those that the site list has as revoked.
+  NodeIdSet revoked_ids;
 };
 
 /// Previews, confirms, signs and prints the duty order for `ids`. `registry` may be empty.

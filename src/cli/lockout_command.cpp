@@ -18,7 +18,7 @@ constexpr std::array kReasonTexts{
     "unreachable", "may lack an order"};
 
 struct LockoutOptions : PumpQueryOptions {
-  std::vector<NodeId> required_ids;
+  std::vector<std::string> devices;
   bool wait = false;
 };
 
@@ -59,11 +59,21 @@ Result<> run_lockout(const LockoutOptions& options, Output& output) {
   NodeConnection connection(options.connection);
   FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites,
                        start_pump_query(connection, options, /*needs_sites=*/false));
+  std::vector<NodeId> required_ids;
+  for (const std::string& device : options.devices) {
+    FIELDMESH_TRY_ASSIGN(required_ids.emplace_back(), resolve_device(device, sites));
+    if (!is_site_name(device)) continue;
+    // An outdated list would select a former device, which is revoked, and so give a false "Yes".
+    return make_input_error(
+        "give the id that `fieldmesh revoke` has shown, because the device of a site can change; "
+        "the site list has id {} at site {:?}",
+        required_ids.back(), device);
+  }
   const std::chrono::duration<double> wait_time(options.wait ? options.connection.timeout_s : 0);
   FIELDMESH_TRY_ASSIGN(
       const Lockout lockout,
       client::wait_for_lockout(
-          make_request_sender(connection), sites, {options.required_ids},
+          make_request_sender(connection), sites, {required_ids},
           std::chrono::steady_clock::now() + std::chrono::duration_cast<Duration>(wait_time)));
   output.print_result(client::encode_lockout(lockout), describe_lockout(lockout));
   if (lockout.is_complete()) return {};
@@ -78,10 +88,7 @@ void add_lockout_command(CLI::App& parent) {
       "lockout", "Ask a pump whether the whole farm has locked out the revoked devices");
   auto& options = bind_action(command, run_lockout);
   add_pump_query_options(command, options);
-  command.add_option("devices", options.required_ids, "Devices that must be revoked")
-      ->transform(strip_leading_zeros)
-      ->type_name("ID")
-      ->check(CLI::Range(1U, kMaxNodeId));
+  command.add_option("devices", options.devices, "Devices that must be revoked")->type_name("ID");
   command.add_flag("--wait", options.wait, "Wait for every reachable device, for up to --timeout");
 }
 

@@ -17,7 +17,8 @@ constexpr auto kConnectRetryDelay = 50ms;
 
 void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   command
-      .add_option("-s,--socket", options.socket_path, "The node's local socket or data directory")
+      .add_option("-s,--socket,-d,--data-directory", options.socket_path,
+                  "The node's local socket or data directory")
       ->type_name("PATH")
       ->envname("FIELDMESH_SOCKET")
       ->required();

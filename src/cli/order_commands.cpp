@@ -117,11 +117,11 @@ Result<> revoke_with_duty_key(const RevokeOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(const FileDescriptor lock, lock_duty_key_file(options.duty_key_file));
   FIELDMESH_TRY_ASSIGN(const DutyKeyFile file, load_duty_key_file(options.duty_key_file));
   const bool has_sites = !options.site_list_file.empty();
-  std::vector<Site> sites;
+  SiteList list;
   if (has_sites) {
-    FIELDMESH_TRY_ASSIGN(sites, load_site_list(options.site_list_file, file.root_key));
+    FIELDMESH_TRY_ASSIGN(list, load_site_document(options.site_list_file, file.root_key));
   }
-  const SiteRegistry registry(std::move(sites), {});
+  const SiteRegistry registry(std::move(list.sites), {});
   FIELDMESH_TRY_ASSIGN(const std::vector<DeviceSelector> selectors,
                        collect_selectors(options, registry));
   NodeIdSet ids;
@@ -132,8 +132,13 @@ Result<> revoke_with_duty_key(const RevokeOptions& options, Output& output) {
     if (!id) return tl::unexpected(id.error());
     ids.insert(*id);
   }
-  return issue_duty_order({options.duty_key_file, options.duty_passphrase, options.order_file,
-                           options.is_dry_run, options.is_confirmed},
+  return issue_duty_order({options.duty_key_file,
+                           options.duty_passphrase,
+                           options.order_file,
+                           options.is_dry_run,
+                           options.is_confirmed,
+                           options.site_list_file,
+                           {list.revoked_ids.begin(), list.revoked_ids.end()}},
                           file, registry, ids, output);
 }
 

@@ -147,6 +147,7 @@ Result<> run_provision(const ProvisionOptions& options, Output& output) {
   SiteRegistry registry(state.sites, state.ledger.get_revoked_ids(), options.relocation_time);
   FIELDMESH_TRY_ASSIGN(RosterChanges changes,
                        add_context(options.roster_file, registry.apply_roster(roster)));
+  FIELDMESH_TRY(check_pumps_protected(state.ledger, registry.get_sites()));
   NodeIdSet& unreported_ids = state.unreported_reassigned_ids;
   unreported_ids.insert(changes.reassigned_ids.begin(), changes.reassigned_ids.end());
   changes.reassigned_ids.assign(unreported_ids.begin(), unreported_ids.end());
@@ -218,6 +219,7 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
     state.revoked_by_replacement.insert(replacement.old_id);
   const bool was_out_of_service = registry.find_site(replacement.old_id)->is_out_of_service;
   FIELDMESH_TRY_ASSIGN(const std::vector<NodeId> changed_ids, registry.replace_device(replacement));
+  FIELDMESH_TRY(check_pumps_protected(state.ledger, registry.get_sites()));
   const Role role = registry.find_site(replacement.new_id)->role;
   const OrderIntent intent{{replacement.old_id},
                            plan_succession(state.ledger, replacement, role, is_repeated)};

@@ -330,7 +330,7 @@ ValveOptions& add_valve_options(CLI::App& command) {
         ->excludes(controller, block);
   }
   command
-      .add_option("-s,--socket", options.socket_paths,
+      .add_option("-s,--socket,-d,--data-directory", options.socket_paths,
                   "The pump's local socket or data directory; with --block or --all, repeat it "
                   "for each pump")
       ->type_name("PATH")

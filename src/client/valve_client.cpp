@@ -402,10 +402,12 @@ RequestError ValveClient::describe_foreign_controller(NodeId controller, const S
   return {
       "unknown_controller",
       site != nullptr && site->role == Role::kController
-          ? fmt::format("controller {} belongs to pump {}, not to pump {}; if that pump is dead, "
-                        "a standby can close its valve after about a minute; for other commands, "
-                        "see `fieldmesh move`",
-                        controller, find_pump(*site), pump_id_)
+          ? fmt::format(
+                "controller {} belongs to pump {}, not to pump {}; if that pump is dead, "
+                "the controller chooses one of its standbys after about a minute, and only that "
+                "one can close its valve, so try the other standby too; for other commands, "
+                "see `fieldmesh move`",
+                controller, find_pump(*site), pump_id_)
           : fmt::format("pump {} has never heard from controller {}, and no sites.json assigns it",
                         pump_id_, controller)};
 }

@@ -1,7 +1,9 @@
 #include <iostream>
 
 #include "cli/station/station_command.h"
+#include "client/valve_client.h"
 #include "host/duration_text.h"
+#include "station/node_files_copy.h"
 #include "station/program_requests.h"
 #include "station/program_scheduler.h"
 
@@ -52,6 +54,20 @@ std::string format_batch(const Json& batch) {
                                   : get_text(batch, "error"));
 }
 
+/// Adds to format_program() a line for each step. `sites` is nullptr without a usable site list.
+std::string format_program_steps(const Json& program, const SiteIndex* sites) {
+  std::string text = format_program(program);
+  for (std::size_t number = 1; const Json& step : program.at("steps")) {
+    const std::string block = get_text(step, "block");
+    text += fmt::format("\n  step {}, {}: {:g} min", number++, block,
+                        std::round(step.at("duration_s").get<double>() / 6) / 10);
+    if (sites == nullptr) continue;
+    if (const auto selected = client::select_group_sites(block, sites->get_sites()); !selected)
+      text += "; CANNOT RUN: " + selected.error().message;
+  }
+  return text;
+}
+
 void print_preview(const Json& preview, Output& output) {
   const Json& run = preview.at("next_run");
   std::string text = format_program(preview);
@@ -81,8 +97,8 @@ std::string format_run(const Json& run) {
   return text;
 }
 
-void print_list(const Json& result, const char* field, std::string (*format_item)(const Json&),
-                Output& output) {
+void print_list(const Json& result, const char* field,
+                const std::function<std::string(const Json&)>& format_item, Output& output) {
   std::vector<std::string> lines;
   for (const Json& item : result.at(field)) lines.push_back(format_item(item));
   output.print_result(result, lines.empty() ? fmt::format("No {}.", field)
@@ -106,23 +122,37 @@ void run_program_set(const ProgramOptions& options, const PumpDirectory& directo
   if (!options.days.empty()) definition["days"] = options.days;
   if (options.time_zone) definition["time_zone"] = *options.time_zone;
   if (options.max_open_count) definition["max_open"] = *options.max_open_count;
-  print_preview(
-      make_requests(options, directory).set_program(parse_program(serialize_json(definition))),
-      output);
+  const Json preview =
+      make_requests(options, directory).set_program(parse_program(serialize_json(definition)));
+  print_preview(preview, output);
+  if (preview.at("paused"))
+    std::cerr << "warning: the program stays paused until `fieldmesh program resume`\n";
   warn_without_scheduler(directory);
 }
 
 void run_program_preview(const ProgramOptions& options, const PumpDirectory& directory,
                          Output& output) {
-  print_preview(make_requests(options, directory).preview_program(options.name.value_or("")),
-                output);
+  const Json preview = make_requests(options, directory).preview_program(options.name.value_or(""));
+  print_preview(preview, output);
   warn_without_scheduler(directory);
+  for (const Json& batch : preview.at("next_run").at("batches")) {
+    if (batch.at("error").is_null()) continue;
+    throw ServiceError(kInternalError, "step {} cannot run: {}", batch.at("step").get<int>(),
+                       get_text(batch, "error"));
+  }
 }
 
-void run_program_list(const ProgramOptions& /*options*/, const PumpDirectory& directory,
+void run_program_list(const ProgramOptions& options, const PumpDirectory& directory,
                       Output& output) {
   const Json result = ProgramRequests(directory, std::make_shared<SiteIndex>()).list_programs();
-  print_list(result, "programs", format_program, output);
+  const auto [sites, error] =
+      SiteListCache(options.site_list_path.value_or(find_site_list_for_export(directory)),
+                    directory)
+          .get_snapshot();
+  const SiteIndex* const usable_sites = error ? nullptr : sites.get();
+  print_list(
+      result, "programs",
+      [&](const Json& program) { return format_program_steps(program, usable_sites); }, output);
   for (const Json& program : result.at("unreadable_programs"))
     std::cerr << fmt::format("warning: {}\n", format_program(program));
   warn_without_scheduler(directory);
@@ -187,7 +217,7 @@ void add_program_command(CLI::App& parent) {
     if (name == "set") add_definition_options(command, options);
   };
   add_command("set", "Create or replace a program", run_program_set);
-  add_command("list", "List the programs and their next starts", run_program_list);
+  add_command("list", "List the programs, their steps and their next starts", run_program_list);
   add_command("preview", "Show the timetable of the next run", run_program_preview);
   add_command("pause", "Stop the run, close its valves, and start no other",
               run_program_change<ProgramChange::kPause>);

@@ -68,7 +68,7 @@ PumpDirectory find_pump_directory(const std::string& path) {
 }
 
 void set_station_action(CLI::App& command, StationAction action) {
-  const CLI::Option* path_option = command.add_option("-d,--data-directory")
+  const CLI::Option* path_option = command.add_option("-d,--data-directory,-s,--socket")
                                        ->description("The data directory of the pump's fieldmeshd")
                                        ->type_name("DIR")
                                        ->required();

@@ -291,3 +291,18 @@ def test_second_revocation_fails_while_the_first_has_the_key(offline_farm):
     offline_farm.run_command(f"{command} 12")
     fields = json.loads(offline_farm.run_command("inspect duty.key --json").stdout)
     assert fields["revoked_ids"] == [11, 12]
+
+
+def test_preview_shows_signs_of_an_outdated_site_list(offline_farm):
+    offline_farm.sign_order("revoke Ford")
+    offline_farm.run_command("provision roster.csv")
+    os.utime(offline_farm.directory / "identities/sites.json", (1_600_000_000, 1_600_000_000))
+    preview = offline_farm.run_command(
+        "revoke Ford Hill --duty-key duty.key --sites identities/sites.json --dry-run").stdout
+    assert '"Ford" (already revoked)' in preview and '"Hill"\n' in preview
+    assert "2020-09-13" in preview
+
+
+def test_revocable_pump_is_refused_before_the_preview(offline_farm):
+    result = offline_farm.run_command("replace West --with 9 --dry-run", expected_status=2)
+    assert "an id above 15" in result.stderr and "permanently" not in result.stderr

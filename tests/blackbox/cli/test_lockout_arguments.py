@@ -5,7 +5,7 @@ import socket
 import threading
 from socketserver import StreamRequestHandler, UnixStreamServer
 
-from support.local_mesh import PUMP
+from support.local_mesh import PUMP, RELAY
 
 
 class OlderDaemonHandler(StreamRequestHandler):
@@ -48,3 +48,16 @@ def test_lockout_names_an_older_daemon(station, run_fieldmesh):
         options = ("--socket", socket_path, "--sites", station.site_list_path)
         result = run_fieldmesh("lockout", *options, expected_status=1)
     assert "restart it to finish the upgrade" in result.stderr
+
+
+def test_site_name_is_refused_with_its_id(station, run_on_node):
+    station.update_site(RELAY, site="Long Acre")
+    arguments = ("lockout", "Long Acre", "--sites", station.site_list_path)
+    assert f"has id {RELAY} at" in run_on_node(PUMP, *arguments, expected_status=2).stderr
+
+
+def test_socket_and_data_directory_are_synonyms(station, run_fieldmesh):
+    status = json.loads(run_fieldmesh("status", "-d", station.directory, "--json").stdout)
+    assert status["node"] == PUMP
+    assert "station_down" in run_fieldmesh("alarms", "--socket", station.directory).stdout
+    assert "No programs" in run_fieldmesh("program", "list", "-s", station.directory).stdout

@@ -239,6 +239,21 @@ def test_watered_valve_is_not_missed_after_an_unnoticed_rollback(
     assert list_results(wait_for_finished_run(station)) == [(THIEF, "unknown")]
 
 
+def test_command_line_shows_why_a_program_will_not_water(logs, station, run_fieldmesh):
+    def run_program(*arguments, **options):
+        location = ("-d", station.directory, "--sites", station.site_list_path)
+        return run_fieldmesh("program", *arguments, *location, **options)
+
+    definition = ("set", "night", "--start=22:00", "--time-zone=UTC", "--step=South:30m")
+    run_program(*definition)
+    assert run_program("list").stdout.endswith("step 1, South: 30 min\n")
+    run_program("pause", "night")
+    assert "stays paused" in run_program(*definition).stderr
+    station.update_site(THIEF, block="Renamed")
+    assert "CANNOT RUN" in run_program("list").stdout
+    assert "step 1 cannot run" in run_program("preview", "night", expected_status=1).stderr
+
+
 def test_command_line_sets_pauses_and_deletes(logs, station, run_fieldmesh):
     def run_program(*arguments, **options):
         location = ("-d", station.directory, "--sites", station.site_list_path)

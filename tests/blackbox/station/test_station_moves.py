@@ -44,3 +44,4 @@ def test_retry_after_the_end_of_an_assignment_returns_the_stored_command(
     assert (retry["message_id"], retry["duplicate"]) == (first["message_id"], True)
     refusal = station.post_json(path, 404, id="other", payload="aa")
     assert refusal["error"]["code"] == "unknown_controller"
+    assert "the other standby" in refusal["error"]["message"]
