@@ -117,7 +117,12 @@ In a busy cell that causes the failures which renew the state. The third row spr
 
 The first two rows are from a build without the search of a node with at most 2 links. That search takes about 7 mC for each rotation, by arithmetic. Fields of 40,000 nodes were not run.
 
+**Cost under faults.** A node without a route searches too, even if a fault and not interference is the cause. On 144 paired random scenarios, neither build had a late adoption.
+The median ratio of the last first adoption was 1.00, and that of the reading p99 1.03. The geometric means were 0.90 and 1.14, but the second build had a few unrelated commits too.
+Against a build with those, the slowest reading of seed 92 rose from 39 to 84 s, with about 200 searches among 98 nodes, and that of seed 96 from 3 to 14 s. These were not traced.
+Skipping a search after a neighbour's is untried. With the fixes of [yards and floods](bugs/adoption-deadline.md), the firmware grew by about 3.2 KB, and by under 100 bytes of RAM.
+
 **What remains.** Two parts that each have a pump, and whose only links have been broken by weak interference since their nodes booted, find each other
-only through a node with at most 2 links. A search by every node would add about half to the charge of a rotation.
+only through a node with at most 2 links: 2 of 40 seeds of `test_rotation_crosses_a_link_that_was_never_heard`, an expected failure, miss the order. A search by every node would add about half to the charge of a rotation.
 
 **Tests.** `ShortBurstTest` and `InterferenceTest`.

@@ -18,4 +18,17 @@ The limit of a fifth belongs to the simulated thief, and no honest node can enfo
 makes the carrier busy and destroys every frame that is less than 8 dB stronger, whatever the honest nodes send. Six fifths
 exceed the channel too. So a deadline that holds for any number of thieves needs radios that the thieves cannot reach.
 
+**The thieves' airtime does not explain these two seeds.** Captures of the air show this:
+
+| Seed | Thieves | Airtime on channel 0 during the delay, summed over the field | Deliveries a second |
+| --- | --- | --- | --- |
+| 769577 | 1 | 3% by the thief, 22% by honest nodes | 17, and later over 100 with the thief still there |
+| 763178 | 6 | 17% by the thieves, 47% by honest nodes | Under 1, and later 11 with the thieves still there |
+
+In 769577, 17 a second is 4 messages in 36 s from each of 150 controllers, which is the longest pacing interval. So its two pumps probably pace each other.
+In 763178, two relays carry 10 to 18 packets a second in each direction, of which almost none is delivered as a new message. That was not traced further.
+Moving a yard to both control channels when its unicasts fail gave a reading p99 of 419 and 222 s instead of 399 and 224 s, and was not kept.
+
+`transmitters_at_pump` with seed 6305 had no violation before or after that work, and a reading p99 of 2.4 and 1.7 s. The 28 s that were once measured did not recur.
+
 **Test.** `test_revoked_thieves_do_not_delay_a_yard`, an expected failure.

@@ -85,6 +85,22 @@ snr_db = 20
 duty = 0.6
 burst_ms = 0.2
 """
+# Weak interference hides the link between the two pumps' nodes from the cold start.
+HIDDEN_LINK_SCENARIO = """
+warmup_s = 60
+duration_s = 80
+drain_s = 1
+traffic = { reading_interval_s = 0, commands_per_s = 0 }
+field.nodes = [
+  [1, "pump", -80, 0], [3, "controller", 0, 0, 1],
+  [5, "controller", -80, 9, 1], [7, "controller", -80, 18, 1],
+  [2, "pump", 280, 0], [4, "controller", 200, 0, 2],
+]
+event = [
+  { at_s = -60, action = "interfere", rect = [-99, -99, 299, 99], channels = [0], snr_db = 7 },
+  { at_s = 5, action = "rotate", via = [1] },
+]
+"""
 # Strips of 440 nodes on oqpsk-250k at 20% loss.
 STRIP_SEEDS = [1200380, 1202376, 1218963, 1210657]
 # Yards on oqpsk-250k with several revoked thieves.
@@ -137,9 +153,17 @@ def check_violations(report: dict, known_check: str, *consequent_checks: str) ->
 @mark_known_issue("an overloaded yard drowns the weak links at its edge")
 def test_edge_of_an_overloaded_yard_adopts_in_time(bin_directory: Path, tmp_path: Path) -> None:
     path = write_scenario(tmp_path, format_overloaded_yard())
-    for seed in range(1, 5):
+    for seed in range(1, 25):
         report = run_simulation(bin_directory, path, "--seed", seed)
         check_violations(report, "adoption_deadline", "key_agreement", "eventual_delivery")
+
+
+@mark_known_issue("a node with a route and over 2 links does not search the second channel")
+def test_rotation_crosses_a_link_that_was_never_heard(bin_directory: Path, tmp_path: Path) -> None:
+    path = write_scenario(tmp_path, HIDDEN_LINK_SCENARIO)
+    for seed in range(1, 41):
+        report = run_simulation(bin_directory, path, "--seed", seed)
+        check_violations(report, "adoption_deadline", "key_agreement")
 
 
 @mark_known_issue("the backlog and handshakes of a long lossy strip outlast the deadline")
