@@ -9,3 +9,6 @@
 | The steps after a pause were `missed`, with an alarm, if the daemon was down until they had passed. | The stop was dated when the run was next decided. | A stop stores the run's elapsed time. | `ProgramStoreTest.PauseStops*` |
 
 **Cost.** Two columns in `programs.db`.
+
+**Still open.** A date that has run on a fast clock is skipped when it really comes, and no alarm says so. The tester found that by reading, and no fix was built.
+Repeating a start of an earlier `clock_epoch` would water twice after a short visit of the clock to a past year. A fix needs a day of proven uptime since that run, and new request ids.

@@ -634,6 +634,7 @@ TEST_F(FailoverTest, ForgedClosesOfADeadStandbyDoNotStopTheReadings) {
 TEST_F(FailoverTest, ControllerRefusesTheCloseOfAPumpThatIsNoLongerItsStandby) {
   const MessageId id = strand_close();
   apply_order(environment.authority.sign_standbys({{kPumpId, {}}}).value());
+  open_valve();  // The order has closed it.
   path.silent_ids = {};
   run_for(1min);
   EXPECT_TRUE(controller.is_valve_open);
@@ -688,6 +689,30 @@ TEST_F(FailoverTest, ValveClosesWhenAStandbyThatItHasLeftUnnoticedLosesItsDisk) 
   path.silent_ids = {};
   run_for(10min);
   EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(FailoverTest, ValveClosesWhenAnOrderDropsAStandbyThatMayHoldAClose) {
+  strand_close();
+  apply_order(environment.authority.sign_assignments({{standby_id, NodeId{13}}}, {}).value());
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(FailoverTest, ValveClosesWhenAnOrderDropsItsPresentStandby) {
+  open_valve();
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  apply_order(environment.authority.sign_assignments({{standby_id, NodeId{13}}}, {}).value());
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(FailoverTest, ValveStaysOpenWhenAnOrderDropsAStandbyAfterTheReturn) {
+  open_valve();
+  path.unreachable_ids = {kPumpId};
+  send_readings(3);
+  path.unreachable_ids = {};
+  send_readings(5);
+  apply_order(environment.authority.sign_assignments({{standby_id, NodeId{13}}}, {}).value());
+  EXPECT_TRUE(controller.is_valve_open);
 }
 
 TEST_F(FailoverTest, ValveStaysOpenWhenAStandbyLosesItsDiskAfterTheReturn) {

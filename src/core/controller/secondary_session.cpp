@@ -106,7 +106,20 @@ void SecondarySession::handle_receipt(NodeId origin, const Receipt& receipt) {
   check_progress();
 }
 
+void SecondarySession::release_dropped_standbys() {
+  for (LeftStandby* left = left_standbys_.begin(); left != left_standbys_.end();) {
+    const bool is_dropped = !is_listed_standby(left->pump_id);
+    if (is_dropped) valve_.abandon_opening();
+    left = is_dropped ? left_standbys_.erase(left) : left + 1;
+  }
+  if (!standby_disk_generation_ || is_listed_standby(context_.pump_id)) return;
+  standby_disk_generation_.reset();
+  offered_disk_generation_.reset();
+  valve_.abandon_opening();
+}
+
 void SecondarySession::handle_state_change() {
+  release_dropped_standbys();
   session_.record_state();
   if (is_active() && !is_former_pump(context_.pump_id)) end_exchange(/*is_complete=*/false);
   if (is_on_standby()) {
@@ -362,8 +375,7 @@ void SecondarySession::record_result(bool is_complete) {
   if (context_.pump_id == requester_id_) requester_id_ = kNoNode;
   if (context_.pump_id == closer_id_) closer_id_ = kNoNode;
   for (LeftStandby* left = left_standbys_.begin(); left != left_standbys_.end();) {
-    const bool is_obsolete = left->pump_id == context_.pump_id || !is_listed_standby(left->pump_id);
-    left = is_obsolete ? left_standbys_.erase(left) : left + 1;
+    left = left->pump_id == context_.pump_id ? left_standbys_.erase(left) : left + 1;
   }
   if (!is_complete && standby_disk_generation_ && is_listed_standby(context_.pump_id))
     left_standbys_.push_back({context_.pump_id, *standby_disk_generation_});

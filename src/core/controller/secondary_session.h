@@ -111,6 +111,8 @@ class SecondarySession final : private ControlSource {
   /// Returns the reachable standby with the cheapest route, other than `excluded_id`, or kNoNode.
   /// Long routes of similar cost are chosen at random.
   NodeId choose_standby(NodeId excluded_id) const;
+  /// Closes the valve if a standby that may hold a close can no longer deliver it.
+  void release_dropped_standbys();
   /// Starts, changes or ends the session with a standby.
   void follow_failover();
   /// Continues the failover at `closer_id_`, if that is the other standby.
