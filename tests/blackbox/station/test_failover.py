@@ -115,6 +115,40 @@ def test_console_closes_a_block_at_a_standby(browser, station, local_mesh, run_o
     assert not console_page.is_valve_open(local_mesh)
 
 
+def start_program(local_mesh):
+    """Returns OLD_PUMP's station, which is not running, once a program for RELAY has started."""
+    owner = LocalStation(local_mesh)
+    owner.directory = local_mesh.get_data_directory(OLD_PUMP)
+    owner.update_site(RELAY, block="South")
+    start_s = time.time() + PROGRAM_DELAY_S
+    start = time.strftime("%H:%M:%S", time.gmtime(start_s))
+    options = ["--start", start, "--time-zone=UTC", "--step=South:10m"]
+    owner.run_command("program", "set", "night", *options, "--sites", owner.site_list_path)
+    wait_until(lambda: time.time() > start_s)
+    return owner
+
+
+def test_program_reopens_a_restarted_valve_only_if_the_standby_answers(
+    station, local_mesh, run_on_node
+):
+    local_mesh.start_nodes(LEAF, OLD_PUMP)
+    run_on_node(RELAY, "send", "before", "--wait")
+    owner = start_program(local_mesh)
+    owner.start_server()
+    wait_until(lambda: console_page.is_valve_open(local_mesh))
+    local_mesh.stop_node(RELAY)
+    local_mesh.start_nodes(RELAY)
+    wait_until(lambda: console_page.is_valve_open(local_mesh))
+
+    # The restart of the standby has erased what it knew.
+    local_mesh.stop_node(PUMP)
+    local_mesh.stop_node(RELAY)
+    local_mesh.start_nodes(PUMP, RELAY)
+    wait_until(lambda: "program_incomplete" in owner.get_alarms())
+    assert list_results(owner.get_json("programs/runs")["runs"][0]) == [(RELAY, "interrupted")]
+    assert not console_page.is_valve_open(local_mesh)
+
+
 def test_close_at_a_standby_outlasts_the_failover_and_stops_a_program(
     station, local_mesh, run_on_node
 ):
@@ -127,14 +161,7 @@ def test_close_at_a_standby_outlasts_the_failover_and_stops_a_program(
     run_on_node(RELAY, "send", "returned", "--wait")
     open_valve(run_on_node, OLD_PUMP)
 
-    owner = LocalStation(local_mesh)
-    owner.directory = local_mesh.get_data_directory(OLD_PUMP)
-    owner.update_site(RELAY, block="South")
-    start_s = time.time() + PROGRAM_DELAY_S
-    start = time.strftime("%H:%M:%S", time.gmtime(start_s))
-    options = ["--start", start, "--time-zone=UTC", "--step=South:10m"]
-    owner.run_command("program", "set", "night", *options, "--sites", owner.site_list_path)
-    wait_until(lambda: time.time() > start_s)
+    owner = start_program(local_mesh)
     local_mesh.start_nodes(PUMP)
     standby, relay = local_mesh.connect_client(PUMP), local_mesh.connect_client(RELAY)
 
