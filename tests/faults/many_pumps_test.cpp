@@ -78,6 +78,26 @@ TEST(ManyPumpsHeavyTest, SummariesEndAfterAPowerCutOfEveryPumpOnTheSlowRadio) {
   mesh.expect_no_violation();
 }
 
+// A smaller copy of scenarios/blackout_48_pumps.toml, with pumps that fit in every route table.
+TEST(ManyPumpsHeavyTest, MeshRecoversFromABlackoutDuringARotation) {
+  const Outcome outcome = FaultMesh(R"(
+    seed = 1
+    warmup_s = 60
+    duration_s = 350
+    drain_s = 60
+    field = { node_count = 200, pump_count = 8, width_m = 1732, height_m = 1732 }
+    radio = { profile = "oqpsk-250k", loss = 0.1 }
+    traffic = { reading_interval_s = 30, commands_per_s = 0.1 }
+    event = [{ at_s = 9.5, action = "rotate", via = [1] },
+             { at_s = 10, action = "kill", nodes = [1, 2, 3, 4, 5, 6, 7, 8] },
+             { at_s = 50, action = "restart", nodes = [1, 2, 3, 4, 5, 6, 7, 8] }]
+  )")
+                              .expect_no_violation();
+  EXPECT_LE(outcome.report.at("recoveries").back().at("backlog_cleared_s"), 120);
+  EXPECT_LE(outcome.report.at("rotations").at(0).at("lockout_s"), 50 + 120 - 9.5);
+  EXPECT_LE(outcome.report.at("final_frame_rate").at("ratio"), 1.5);
+}
+
 TEST(ManyPumpsTest, IdleNextHopsAreRarelyQueried) {
   FaultMesh mesh(R"(
     seed = 1

@@ -1,0 +1,36 @@
+"""Issues of the recovery from a fault. Each test states the behaviour that the system lacks."""
+
+from daemon.test_known_issues_routing import check_violations, run_simulation, write_scenario
+from support.known_issues import KnownIssueError, mark_known_issue
+
+PUMP_IDS = list(range(1, 37))
+BLACKOUT_SCENARIO = f"""
+warmup_s = 30
+duration_s = 1
+drain_s = 370
+field = {{ node_count = 160, pump_count = {len(PUMP_IDS)}, width_m = 1550, height_m = 1550 }}
+radio = {{ profile = "gfsk-1m", loss = 0.1 }}
+event = [
+  {{ at_s = 1, action = "kill", nodes = {PUMP_IDS} }},
+  {{ at_s = 61, action = "restart", nodes = {PUMP_IDS} }},
+]
+"""
+# One pump at 250 kbit/s is offered 2.5 times its capacity.
+OVERLOAD_SEED = 21000022
+LOCKOUT_LIMIT_S = 120
+
+
+@mark_known_issue("the searches for failed pumps fill every route table when the pumps return")
+def test_frame_rate_returns_after_a_blackout_of_many_pumps(bin_directory, tmp_path):
+    path = write_scenario(tmp_path, BLACKOUT_SCENARIO)
+    for seed in range(1, 4):
+        report = run_simulation(bin_directory, path, "--seed", seed)
+        check_violations(report, "frame_rate", "lockout_deadline", "traffic_flows")
+
+
+@mark_known_issue("a lost confirmation is repeated only by a reading, which waits in the backlog")
+def test_overloaded_pump_gives_its_lockout_answer_in_time(bin_directory):
+    rotations = run_simulation(bin_directory, "--random", OVERLOAD_SEED)["rotations"]
+    last_rotation = [rotation for rotation in rotations if rotation["trigger"] == "rotate"][-1]
+    if last_rotation["lockout_s"] > LOCKOUT_LIMIT_S:
+        raise KnownIssueError(last_rotation["lockout_s"])
