@@ -10,4 +10,4 @@
 
 **Cost.** A repeated `rotate` looks like a new one, so consecutive rotations all carry those orders until another command is signed. A lost rotation or cancellation that is repeated only after another command still lacks them; `rotate --cumulative` has them.
 
-**Tests.** `CommandTest.RepeatedCommandCarriesWhatItsLostOutputHad`, `CommandThatIsRepeatedAfterOthersCarriesWhatItsLostOutputHad` and `RepeatedCancellationTakesOverTheRecoveredIds`. `RandomCommandHeavyTest` now loses a quarter of the outputs, and withdraws parts of orders.
+**Tests.** `CommandTest.RepeatedCommandCarriesWhatItsLostOutputHad`, `CommandThatIsRepeatedAfterOthersCarriesWhatItsLostOutputHad` and `RepeatedCancellationTakesOverTheRecoveredIds`. `RandomCommandHeavyTest` now loses a quarter of the outputs, and withdraws parts of orders. `test_late_repetition_of_a_rotation_has_its_pending_ids` is a strict expected failure.

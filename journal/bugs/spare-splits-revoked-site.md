@@ -10,4 +10,4 @@
 
 **Cost.** A controller that has itself replaced another still starts a second site of that name, because its record holds its predecessor's history. So does one that arrives while the revoked row is still listed.
 
-**Tests.** `RosterCommandTest.SpareContinuesTheSiteOfARevokedController` and `InstalledControllerContinuesTheSiteOfARevokedController`.
+**Tests.** `RosterCommandTest.SpareContinuesTheSiteOfARevokedController` and `InstalledControllerContinuesTheSiteOfARevokedController`. `test_site_continues_if_the_revoked_row_is_deleted_later` is a strict expected failure.
