@@ -9,7 +9,6 @@
 namespace fieldmesh::station {
 namespace {
 
-constexpr std::chrono::seconds kAlarmCommandTimeout{30};
 /// A message that counts down must not send a text for each step.
 constexpr std::chrono::minutes kMinChangeInterval{10};
 constexpr std::chrono::seconds kMinDeliveryDelay{5};
@@ -152,7 +151,7 @@ Result<> AlarmNotifier::run_command(const Change& change) const {
        {"FIELDMESH_ALARM_STATE", change.state},
        {"FIELDMESH_ALARM_SEVERITY", change.severity},
        {"FIELDMESH_ALARM_MESSAGE", change.message.substr(0, kMaxAlarmMessageBytes)}},
-      kAlarmCommandTimeout);
+      kCommandTimeout);
 }
 
 std::optional<std::string> AlarmNotifier::get_failure() const {

@@ -14,6 +14,7 @@ class AlarmNotifier {
  public:
   /// For one alarm. Beyond this, its latest undelivered occurrence is merged with the next.
   static constexpr std::size_t kMaxQueuedCount = 32;
+  static constexpr std::chrono::seconds kCommandTimeout{30};
 
   /// Continues with what an earlier station has queued and delivered.
   AlarmNotifier(const PumpDirectory& directory, std::string command);

@@ -100,7 +100,9 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
   station.pending_tasks.set_value(list_configured_tasks(options));
   HttpServer server(station, http_token, options.http);
 
-  std::stop_source stop_source;
+  // They are static, because GCC 12 reports a local one as uninitialized.
+  static std::stop_source stop_source;
+  static std::stop_source command_stop_source;
   std::vector<std::future<void>> tasks;
   if (!broker.host.empty()) {
     const PublishPosition position = register_mqtt_bridge(station);
@@ -111,9 +113,10 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
       std::async(std::launch::async, run_programs, std::ref(station), stop_source.get_token()));
   tasks.push_back(std::async(std::launch::async, run_alarm_monitor, std::ref(station),
                              notifier ? &*notifier : nullptr, stop_source.get_token()));
+  std::future<void> command_task;
   if (notifier) {
-    tasks.push_back(std::async(std::launch::async, run_alarm_command, std::ref(station),
-                               std::ref(*notifier), stop_source.get_token()));
+    command_task = std::async(std::launch::async, run_alarm_command, std::ref(station),
+                              std::ref(*notifier), command_stop_source.get_token());
   }
   if (!options.backup.directory.empty()) {
     tasks.push_back(std::async(std::launch::async, run_backups, std::ref(station), options.backup,
@@ -129,6 +132,9 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
 
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);
+  // A running command must end first, or the next station repeats it. The other tasks continue.
+  command_stop_source.request_stop();
+  if (notifier) command_task.wait_for(AlarmNotifier::kCommandTimeout + kStopTimeout);
   stop_source.request_stop();
   const auto deadline = std::chrono::steady_clock::now() + kStopTimeout;
   for (const auto& task : tasks) task.wait_until(deadline);

@@ -95,3 +95,19 @@ def test_last_backup_before_a_lost_disk_is_kept(station, tmp_path):
     station.mesh.start_nodes(PUMP)
     station.start_server(*options)
     wait_until(last.with_name(f"{last.name}-before-loss").exists)
+
+
+def test_stop_waits_for_a_running_alarm_command(station, tmp_path):
+    path = tmp_path / "deliveries"
+    path.touch()
+    option = ('--alarm-command=[ $FIELDMESH_ALARM_CODE = codecs_unusable ] || exit 0; '
+              f'echo $FIELDMESH_ALARM_STATE >> {path}; [ $FIELDMESH_ALARM_STATE = cleared ] '
+              '|| sleep 3')
+    (station.directory / "codecs.json").write_text("invalid")
+    station.start_server(option)
+    wait_until(path.read_text)
+    station.stop_server()
+    (station.directory / "codecs.json").unlink()
+    station.start_server(option)
+    wait_until(lambda: "cleared" in path.read_text())
+    assert path.read_text().split() == ["raised", "cleared"]
