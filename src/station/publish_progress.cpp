@@ -5,10 +5,14 @@ namespace {
 
 /// A longer interval between two answers may be a pause of the broker.
 constexpr std::chrono::seconds kMaxAnswerInterval{3};
+/// The unit of PublishPosition::pending_delay, each change of which costs a write.
+using PendingDelay = std::chrono::duration<std::int64_t, std::ratio<5>>;
 
 }  // namespace
 
 PublishProgress::PublishProgress(const PublishPosition& position) : position_(position) {
+  if (position.pending_cursor > position.cursor)
+    acknowledgements_.push_back({position.pending_delay, position.pending_cursor});
   record_acknowledgement(position.acknowledged_cursor, position.acknowledged_change_serial);
 }
 
@@ -39,6 +43,7 @@ void PublishProgress::record_acknowledgement(InboxCursor cursor, std::uint64_t c
     acknowledgements_.pop_back();
   }
   acknowledgements_.push_back({uptime, cursor});
+  update_pending_cursor();
 }
 
 void PublishProgress::record_confirmation(Clock::time_point confirmed_time, Clock::time_point now) {
@@ -54,6 +59,17 @@ void PublishProgress::record_confirmation(Clock::time_point confirmed_time, Cloc
     position_.cursor = acknowledgements_.front().cursor;
     acknowledgements_.pop_front();
   }
+  update_pending_cursor();
+}
+
+void PublishProgress::update_pending_cursor() {
+  const auto next = std::ranges::find_if(acknowledgements_, [this](const Acknowledgement& entry) {
+    return entry.cursor > position_.cursor;
+  });
+  const bool is_pending = next != acknowledgements_.end();
+  position_.pending_cursor = is_pending ? next->cursor : InboxCursor{};
+  position_.pending_delay =
+      is_pending ? std::chrono::ceil<PendingDelay>(next->durable_uptime - broker_uptime_) : 0s;
 }
 
 void PublishProgress::rewind_to(InboxCursor cursor, std::uint64_t change_serial) {
@@ -62,6 +78,7 @@ void PublishProgress::rewind_to(InboxCursor cursor, std::uint64_t change_serial)
   position_.acknowledged_change_serial =
       std::min(position_.acknowledged_change_serial, change_serial);
   for (Acknowledgement& entry : acknowledgements_) entry.cursor = std::min(entry.cursor, cursor);
+  update_pending_cursor();
 }
 
 }  // namespace fieldmesh::station

@@ -52,6 +52,8 @@ class PublishProgress {
     InboxCursor cursor;
   };
 
+  /// Puts the oldest acknowledgement that is not durable into `position_`, for the next station.
+  void update_pending_cursor();
   void rewind_to(InboxCursor cursor, std::uint64_t change_serial);
 
   PublishPosition position_;

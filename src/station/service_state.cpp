@@ -19,6 +19,8 @@ CREATE TABLE publish_position (
   acknowledged_cursor        INTEGER NOT NULL,
   connection                 INTEGER NOT NULL,
   acknowledged_change_serial INTEGER NOT NULL,
+  pending_cursor             INTEGER NOT NULL,
+  pending_delay_s            INTEGER NOT NULL,
   checksum                   INTEGER NOT NULL
 ) STRICT;
 )sql";
@@ -48,16 +50,22 @@ ServiceState::ServiceState(const PumpDirectory& directory)
 
 PublishPosition ServiceState::load_publish_position() const {
   const int version = database_.query_integer<int>("PRAGMA user_version");
-  if (version == 0) return {};
-  // Version 2 lacks the serial, which reads as 0, and version 3 the checksum.
-  Query row =
-      database_.start_query(version == 1 ? "SELECT boot, cursor, cursor, 0, 0 FROM publish_position"
-                                         : "SELECT *, NULL FROM publish_position");
+  if (version <= 0) return {};
+  // A column that an earlier version lacks reads as 0.
+  const std::array<const char*, kStateVersion> columns{
+      "boot, cursor, cursor", "boot, cursor, acknowledged_cursor, connection",
+      "boot, cursor, acknowledged_cursor, connection, acknowledged_change_serial", "*"};
+  Query row = database_.start_query(
+      fmt::format("SELECT {} FROM publish_position", columns.at(version - 1)));
   if (!row.fetch_row()) return {};
-  row.verify_checksum(5, "publish_position");
-  return {row.get_integer<client::BootId>(0), row.get_integer<InboxCursor>(1),
-          row.get_integer<InboxCursor>(2), row.get_integer<ConnectionId>(3),
-          row.get_integer<std::uint64_t>(4)};
+  row.verify_checksum(7, "publish_position");
+  return {row.get_integer<client::BootId>(0),
+          row.get_integer<InboxCursor>(1),
+          row.get_integer<InboxCursor>(2),
+          row.get_integer<ConnectionId>(3),
+          row.get_integer<std::uint64_t>(4),
+          row.get_integer<InboxCursor>(5),
+          std::chrono::seconds(row.get_integer<std::int64_t>(6))};
 }
 
 void ServiceState::save_publish_position(const PublishPosition& position) {
@@ -79,10 +87,11 @@ void ServiceState::write_publish_position(const PublishPosition& position) {
   database_.run_transaction([&] {
     database_.execute_script(fmt::format("{} PRAGMA user_version = {}", kSchema, kStateVersion));
     database_.execute_statement(
-        "INSERT INTO publish_position VALUES (?1, ?2, ?3, ?4, ?5, row_checksum(?1, ?2, ?3, ?4, "
-        "?5))",
+        "INSERT INTO publish_position VALUES "
+        "(?1, ?2, ?3, ?4, ?5, ?6, ?7, row_checksum(?1, ?2, ?3, ?4, ?5, ?6, ?7))",
         position.boot, position.cursor, position.acknowledged_cursor, position.connection,
-        position.acknowledged_change_serial);
+        position.acknowledged_change_serial, position.pending_cursor,
+        position.pending_delay.count());
   });
 }
 

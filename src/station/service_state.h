@@ -18,6 +18,9 @@ struct PublishPosition {
   ConnectionId connection{};
   /// During `connection`, the broker also held every valve change up to this serial.
   std::uint64_t acknowledged_change_serial = 0;
+  /// It replaces `cursor` once the broker has run for a further `pending_delay`.
+  InboxCursor pending_cursor{};
+  std::chrono::seconds pending_delay{};
 
   bool operator==(const PublishPosition&) const = default;
 };

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/temporary_directory.h"
+
 namespace fieldmesh::station {
 namespace {
 
@@ -32,6 +34,28 @@ TEST_F(PublishProgressTest, UptimeAccumulatesAcrossShortConnections) {
     answer_for(kDelay / 4 - 1s);
   }
   EXPECT_EQ(get_cursors(), std::pair(22, 26));
+}
+
+TEST_F(PublishProgressTest, UptimeAccumulatesAcrossRestartsOfTheStation) {
+  const TemporaryDirectory root;
+  const PumpDirectory directory(root.get_path());
+  for (std::uint64_t id = 2; id <= 7; ++id) {
+    EXPECT_EQ(get_cursors().first, 10);
+    replace_publish_position(directory, progress.get_position());
+    progress = PublishProgress(read_publish_position(directory));
+    progress.start_connection(ConnectionId{id}, ConnectionId{id - 1});
+    progress.record_acknowledgement(InboxCursor{20 + id});
+    answer_for(kDelay / 6);
+  }
+  EXPECT_EQ(get_cursors(), std::pair(22, 27));
+}
+
+TEST_F(PublishProgressTest, CrashOfTheBrokerDiscardsTheSavedUptime) {
+  answer_for(kDelay - 10s);
+  progress = PublishProgress(progress.get_position());
+  progress.start_connection(ConnectionId{2}, std::nullopt);
+  answer_for(kDelay);
+  EXPECT_EQ(get_cursors(), std::pair(10, 10));
 }
 
 TEST_F(PublishProgressTest, MissingOrOlderWillDiscardsTheAcknowledgements) {
