@@ -23,3 +23,6 @@ A group's open, and the close of a block that only the new list has, still wait 
 Closing with both lists in turn was considered, and would report each valve's second close as a duplicate.
 
 **Test.** `station/test_close_priority.py`. The [codec file](codec-file-blocks-station.md) has its own entry.
+
+**Still open.** A group's close could overtake the waiting open with the previous list. The open would then still reach the valves that only the new list has, after a confirmed close,
+which is worse than the delay. It would need a second, ordered pass for those valves, which was not built. `test_close_of_a_group_overtakes_an_open_that_waits_for_a_site_list` is the expected failure.

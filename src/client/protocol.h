@@ -18,6 +18,8 @@ inline constexpr int kProtocolVersion = 1;
 inline constexpr std::string_view kSocketFileName = "node.sock";
 /// Fits the largest order in hex.
 inline constexpr std::size_t kMaxLineBytes = std::size_t{128} * 1024;
+/// To one node.
+inline constexpr std::size_t kMaxConnectionCount = 128;
 /// In one `revocation` event, or one page of `revocations`.
 inline constexpr std::size_t kMaxRevokedIdsPerLine = 8192;
 inline constexpr std::chrono::seconds kDefaultValveExpiry{300};

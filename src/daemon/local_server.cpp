@@ -10,7 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kMaxSessionCount = 64;
 /// Retrying at once would spin while the process has no free file descriptor.
 constexpr auto kAcceptRetryDelay = 1s;
 
@@ -89,9 +88,10 @@ void LocalServer::accept_connection() {
 void LocalServer::add_session(Session::Socket socket) {
   std::erase_if(sessions_, [](const auto& entry) { return entry.expired(); });
   const auto session = std::make_shared<Session>(std::move(socket), host_);
-  if (sessions_.size() >= kMaxSessionCount) {
+  if (sessions_.size() >= client::kMaxConnectionCount) {
     return session->refuse_connection(
-        {kLimitExceeded, fmt::format("the node serves at most {} connections", kMaxSessionCount)});
+        {kLimitExceeded,
+         fmt::format("the node serves at most {} connections", client::kMaxConnectionCount)});
   }
   sessions_.push_back(session);
   session->start_serving();

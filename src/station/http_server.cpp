@@ -9,8 +9,7 @@
 namespace fieldmesh::station {
 namespace {
 
-/// A thread holds at most one of the node's 64 connections, and the operator needs some too. The
-/// mesh lane has a thread beyond the limits of its routes, which refuses the excess.
+/// The mesh lane has a thread beyond the limits of its routes, which refuses the excess.
 constexpr std::array<std::pair<HttpLane, std::size_t>, 8> kLaneThreadCounts{{
     {HttpLane::kCommand, 1},
     {HttpLane::kProgramChange, 1},
@@ -21,6 +20,14 @@ constexpr std::array<std::pair<HttpLane, std::size_t>, 8> kLaneThreadCounts{{
     {HttpLane::kNode, 8},
     {HttpLane::kDatabase, 8},
 }};
+
+/// Each thread holds at most one connection to the node. The rest is for the valve commands, the
+/// background tasks and the operator, whom no number of requests may exclude.
+static_assert([] {
+  std::size_t count = 0;
+  for (const auto& lane : kLaneThreadCounts) count += lane.second;
+  return count + 48 <= client::kMaxConnectionCount;
+}());
 
 /// The token's header behind a proxy whose login occupies Authorization.
 constexpr const char* kTokenHeader = "fieldmesh-token";

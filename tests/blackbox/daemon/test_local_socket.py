@@ -62,8 +62,8 @@ def test_streams_and_connections_are_limited(client, local_mesh):
         client.write_request("inbox", follow=True)
     assert client.read_object()["error"]["code"] == "limit_exceeded"
 
-    greetings = [local_mesh.connect_client(RELAY).greeting for _ in range(64)]
-    assert ["protocol" in greeting for greeting in greetings] == [True] * 63 + [False]
+    greetings = [local_mesh.connect_client(RELAY).greeting for _ in range(128)]
+    assert ["protocol" in greeting for greeting in greetings] == [True] * 127 + [False]
     client.close()
     wait_until(lambda: "protocol" in local_mesh.connect_client(RELAY).greeting)
 

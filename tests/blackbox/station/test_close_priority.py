@@ -7,6 +7,7 @@ import pytest
 from station import test_delayed_commands
 from station.test_delayed_commands import list_actions
 from support.http_requests import OPEN, VALVE_PATH, read_response, start_post
+from support.known_issues import KnownIssueError, mark_known_issue
 from support.local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 from support.program_support import make_definition
 
@@ -125,3 +126,26 @@ def test_daemon_stores_a_close_while_it_loads_a_large_site_list(station):
     pump.call_method("valve_close", controller=RELAY)
     assert get_revision() is None
     wait_until(get_revision)
+
+
+def test_close_gets_a_connection_while_every_thread_of_the_station_holds_one(station):
+    station.start_server()
+    # The HTTP lanes have 65 threads, and the bridge and the other tasks fewer than 10.
+    clients = [station.mesh.connect_client(PUMP) for _ in range(75)]
+    assert station.post_json(VALVE_PATH, action="close")["action"] == "close"
+    assert all("protocol" in client.greeting for client in clients)
+
+
+@mark_known_issue("groups run in order, and an open waits for the newer site list")
+def test_close_of_a_group_overtakes_an_open_that_waits_for_a_site_list(station):
+    station.update_site(RELAY, block="North")
+    station.start_server()
+    new_path = station.site_list_path.with_suffix(".large")
+    write_large_site_list(station, new_path)
+    new_path.replace(station.site_list_path)
+    connection = start_post(station, "valves", **OPEN, block="North")
+    station.post_json(VALVE_PATH, action="close")  # The open is queued once this has run.
+    result = station.post_json("valves", action="close", block="North")
+    read_response(connection)
+    if result["has_site_list"]:
+        raise KnownIssueError("the close has waited until the list was loaded")
