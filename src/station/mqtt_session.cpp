@@ -221,7 +221,8 @@ void MqttSession::record_progress() {
   if (unsubscribe_packet_ && client_.is_acknowledged(*unsubscribe_packet_))
     unsubscribe_packet_.reset();
   for (; !sent_events_.empty(); sent_events_.pop_front()) {
-    const auto& [cursor, change_serial, packet, probe, sent_at] = sent_events_.front();
+    const auto& [cursor, change_serial, packet, publication, is_probe, sent_at] =
+        sent_events_.front();
     if (packet && !client_.is_acknowledged(*packet)) break;
     if (packet) event_refusal_.reset();
     has_event_answer_ = has_event_answer_ || packet;
@@ -229,7 +230,8 @@ void MqttSession::record_progress() {
       handle_event_refusal(*refusal);
       break;
     }
-    if (probe) acceptance_.record_acceptance(*probe, get_steady_time() - sent_at);
+    if (const SteadyTime now = get_steady_time(); packet)
+      acceptance_.record_acceptance(publication, is_probe ? now - sent_at : 0s, now);
     progress_.record_acknowledgement(cursor, change_serial);
   }
   // A broker need not state its limit on payloads.
@@ -360,7 +362,7 @@ bool MqttSession::can_publish_event() const {
   if (events_.empty()) return false;
   const std::optional<MqttMessage>& message = events_.front().message;
   return sent_events_.empty() ||
-         (!sent_events_.back().probe && (!message || client_.fits_packet_limit(*message)));
+         (!sent_events_.back().is_probe && (!message || client_.fits_packet_limit(*message)));
 }
 
 void MqttSession::publish_next_event() {
@@ -369,9 +371,9 @@ void MqttSession::publish_next_event() {
     return handle_event_refusal(client_.describe_excess_size(*message));
   SentEvent& sent = sent_events_.emplace_back(SentEvent{cursor, change_serial});
   if (message) {
-    AcceptanceTracker::Publication publication{message->topic, message->payload.size()};
-    if (acceptance_.may_be_refused(publication)) sent.probe = std::move(publication);
+    sent.publication = {message->topic, message->payload.size()};
     sent.sent_at = get_steady_time();
+    sent.is_probe = acceptance_.may_be_refused(sent.publication, sent.sent_at);
     sent.packet = client_.publish_message(*message, /*is_optional=*/true);
   }
   events_.pop_front();

@@ -43,8 +43,9 @@ class MqttSession {
     InboxCursor cursor;
     std::uint64_t change_serial;
     std::optional<PacketId> packet;
-    /// Set if the broker may refuse it. No event follows it before the answer.
-    std::optional<AcceptanceTracker::Publication> probe;
+    AcceptanceTracker::Publication publication;
+    /// The broker may refuse it. No event follows it before the answer.
+    bool is_probe = false;
     SteadyTime sent_at;
   };
   struct SentResponse {

@@ -10,7 +10,8 @@ from station.test_station_broker_limits import restart_broker, wait_for_alarm
 from station.test_station_http_protocol import read_raw_response, start_request
 from support import mqtt_broker
 from support.database_damage import flip_bit_in_value
-from support.local_mesh import PUMP, RELAY, THIEF, TIMEOUT_S
+from support.known_issues import KnownIssueError, mark_known_issue
+from support.local_mesh import PUMP, RELAY, THIEF, TIMEOUT_S, pause_process, wait_until
 
 broker = mqtt_broker.broker
 
@@ -44,6 +45,33 @@ def test_no_reading_overtakes_a_refused_one(station, broker, tmp_path, cause):
     while len(arrivals) < len(texts):
         arrivals.setdefault(json.loads(broker.queues["up"].get(timeout=TIMEOUT_S).payload)["text"])
     assert list(arrivals) == texts
+
+
+@mark_known_issue("the bridge has several events in flight on topics that the broker has accepted")
+def test_no_reading_overtakes_one_that_a_new_rule_refuses(station, broker, tmp_path):
+    station.mesh.start_nodes(THIEF)
+    acl_path, log_path = tmp_path / "acl", tmp_path / "broker.log"
+    acl_path.write_text("topic readwrite #\n")
+    restart_broker(broker, f"acl_file {acl_path}", f"log_dest file {log_path}")
+    for source in (THIEF, RELAY):
+        station.deliver_readings(b"longer than the later ones", source=source)
+    broker.start_bridge()
+    broker.wait_for_bridge(2)
+    pause_process(station.process)
+    acl_path.write_text(
+        f"topic readwrite #\ntopic deny application/{PUMP}/device/{THIEF}/event/up\n")
+    broker.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "Reloading" in log_path.read_text())
+    station.deliver_readings(b"denied", source=THIEF)
+    station.deliver_readings(b"later")
+    station.process.send_signal(signal.SIGCONT)
+    wait_for_alarm(station, "events wait")
+    restart_broker(broker)
+    texts = []
+    while "denied" not in texts:
+        texts.append(json.loads(broker.queues["up"].get(timeout=TIMEOUT_S).payload)["text"])
+    if "later" in texts:
+        raise KnownIssueError(f"the order is {texts}")
 
 
 def test_reader_from_a_lost_disk_learns_of_pruned_messages(local_mesh, station, run_on_node):
