@@ -3,6 +3,7 @@
 #include "client/request.h"
 #include "daemon/host_clock.h"
 #include "pump_store/system_wall_clock.h"
+#include "pump_store/valve_events.h"
 
 namespace fieldmesh::daemon {
 
@@ -14,6 +15,7 @@ class ExpiryConverter final : public WallClock {
     update_latest_time();
     return get_system_time();
   }
+  std::optional<HostClocks> read_clocks() override { return read_host_clocks(get_wall_time()); }
 
   std::chrono::seconds convert_expiry(std::uint64_t expires_us) {
     const std::uint64_t now_us = client::to_microseconds(update_latest_time());

@@ -37,7 +37,7 @@ Result<> RestoreHandler::detect_outdated_stores() {
   if (is_flash_outdated && !directory_.is_restored()) return directory_.record_outdated_flash();
   WallTime last_contact_at{};
   for (const ControllerStatus& controller : node_.list_controllers())
-    last_contact_at = std::max(last_contact_at, controller.last_seen_at);
+    last_contact_at = std::max(last_contact_at, controller.last_seen_at - controller.clock_step);
   return directory_.detect_unanchored_restore(last_contact_at);
 }
 

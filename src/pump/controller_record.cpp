@@ -11,9 +11,22 @@ namespace {
 constexpr std::uint8_t kVersion = 9;
 /// It has no movement count. The migration of a database converts the earlier ones.
 constexpr std::uint8_t kUncountedVersion = 8;
-constexpr std::size_t kMaxRecordBytes = 400;
+constexpr std::size_t kMaxRecordBytes = 416;
+
+/// The offset between two clocks that are read in turn varies by less.
+constexpr auto kMinClockStep = 1s;
 
 }  // namespace
+
+WallTime ControllerRecord::get_last_seen_at(const HostClocks& now) const {
+  const WallTime booted_at = now.wall_time - now.uptime;
+  if (seen_boot_id == 0 && last_seen_at <= now.wall_time) return last_seen_at;
+  if (seen_boot_id != now.boot_id) return std::min(last_seen_at, booted_at);
+  const WallTime::duration step = booted_at + seen_uptime - last_seen_at;
+  if (std::chrono::abs(step) < kMinClockStep) return last_seen_at;
+  // Rounded, so that each call has the same result, which the summaries then need not repeat.
+  return last_seen_at + std::chrono::round<std::chrono::seconds>(step);
+}
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
   ByteBuffer<kMaxRecordBytes> bytes;
@@ -41,6 +54,7 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
       .write_u16(record.valve_movement_count)
       .write_u64(to_underlying(record.verified_boot_stream));
   for (const NodeId standby_id : record.standby_ids) Writer(bytes).write_node_id(standby_id);
+  Writer(bytes).write_u64(record.seen_boot_id).write_u64(record.seen_uptime.count());
   record.clones.write_state(bytes);
   return {id, {bytes.begin(), bytes.end()}};
 }
@@ -72,6 +86,8 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
     record.valve_movement_count = reader.read_u16();
     record.verified_boot_stream = StreamId{reader.read_u64()};
     for (NodeId& id : record.standby_ids) id = reader.read_node_id();
+    record.seen_boot_id = reader.read_u64();
+    record.seen_uptime = std::chrono::milliseconds{reader.read_u64()};
   }
   record.clones.read_state(reader);
   if ((version != kVersion && version != kUncountedVersion) || !reader.is_complete()) {

@@ -24,7 +24,11 @@ struct ControllerRecord {
   MessageId command_position;
 
   // From the segment with `highest_counter`.
+  /// What the wall clock showed then. An age needs get_last_seen_at().
   WallTime last_seen_at{};
+  /// The host's boot and its uptime then. The id is 0 in a record of version 0.4.0 or earlier.
+  std::uint64_t seen_boot_id = 0;
+  std::chrono::milliseconds seen_uptime{};
   std::uint8_t battery_percent = kUnknownBatteryPercent;
   Epoch epoch{};
   StateDigest state_digest{};
@@ -70,9 +74,12 @@ struct ControllerRecord {
   /// The controller has used this pump as a standby, and not as its owner since.
   bool has_standby_role = false;
 
+  /// Returns `last_seen_at` on the wall clock of `now`, whatever steps that has made since. A
+  /// contact of an earlier boot of the host is at least as old as the running boot.
+  WallTime get_last_seen_at(const HostClocks& now) const;
   /// True while the controller reports to this pump as its standby.
-  bool is_on_standby(WallTime now) const {
-    return is_standby && std::chrono::abs(now - last_seen_at) < kMaxStandbySilence;
+  bool is_on_standby(const HostClocks& now) const {
+    return is_standby && now.wall_time - get_last_seen_at(now) < kMaxStandbySilence;
   }
 };
 

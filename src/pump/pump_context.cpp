@@ -42,10 +42,18 @@ void PumpContext::record_activity() {
   drained_at_ = now + kMaxDrainTime;
 }
 
-WallTime PumpContext::get_contact_time() const {
+HostClocks PumpContext::read_clocks() const {
+  if (const auto clocks = wall_clock.read_clocks()) return *clocks;
+  return {wall_clock.get_wall_time(), timestamp_origin_ | 1U,
+          std::chrono::floor<WallTime::duration>(get_run_time())};
+}
+
+HostClocks PumpContext::get_contact_time() const {
   const Instant now = clock.get_time();
-  const Duration age = now < drained_at_ ? now - paused_at_ : Duration{};
-  return wall_clock.get_wall_time() - std::chrono::ceil<WallTime::duration>(age);
+  const auto age =
+      std::chrono::ceil<WallTime::duration>(now < drained_at_ ? now - paused_at_ : Duration{});
+  const HostClocks clocks = read_clocks();
+  return {clocks.wall_time - age, clocks.boot_id, clocks.uptime - age};
 }
 
 std::uint32_t PumpContext::get_timestamp() const {

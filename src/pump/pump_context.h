@@ -25,9 +25,12 @@ struct PumpContext : TransportContext {
   }
   /// Call it before each segment and each run of the timers, so that a gap shows a pause.
   void record_activity();
+  /// Without WallClock::read_clocks(), this start of the pump counts as a boot of the host.
+  HostClocks read_clocks() const;
+  Duration get_run_time() const { return clock.get_time() - started_at_; }
   /// Returns when the present segment may have reached the radio. Just after a pause of the
   /// process, that is the beginning of the pause.
-  WallTime get_contact_time() const;
+  HostClocks get_contact_time() const;
   /// Returns DownHeader::timestamp for the present.
   std::uint32_t get_timestamp() const;
   /// Returns ValveRequest::serial for the present.
@@ -53,7 +56,8 @@ struct PumpContext : TransportContext {
 
  private:
   std::uint64_t timestamp_origin_;
-  Instant active_at_ = clock.get_time();
+  Instant started_at_ = clock.get_time();
+  Instant active_at_ = started_at_;
   /// The last pause.
   Instant paused_at_{};
   Instant drained_at_{};

@@ -27,9 +27,7 @@ void PumpSession::handle_departure() {
 }
 
 bool PumpSession::is_on_standby() const {
-  if (!has_keys()) return false;
-  if (!seen_at_) return record_->is_on_standby(context_.wall_clock.get_wall_time());
-  return record_->is_standby && context_.clock.get_time() - *seen_at_ < kMaxStandbySilence;
+  return has_keys() && record_->is_standby && record_->is_on_standby(context_.read_clocks());
 }
 
 bool PumpSession::keeps_commands_as_standby() const {
@@ -237,8 +235,10 @@ void PumpSession::record_state(const RevocationState& state) {
 void PumpSession::record_contact(const UpHeader& header, const RevocationState& state) {
   contact_at_ = context_.clock.get_time();
   record_->highest_counter = header.counter;
-  record_->last_seen_at = context_.get_contact_time();
-  seen_at_ = *contact_at_ - (context_.wall_clock.get_wall_time() - record_->last_seen_at);
+  const HostClocks contact_time = context_.get_contact_time();
+  record_->last_seen_at = contact_time.wall_time;
+  record_->seen_boot_id = contact_time.boot_id;
+  record_->seen_uptime = contact_time.uptime;
   if (!header.is_message()) record_->battery_percent = header.battery_percent;
   // A confirmation may overtake a segment of the previous state.
   if (state.epoch >= confirmed_epoch_) record_state(state);

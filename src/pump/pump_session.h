@@ -149,8 +149,6 @@ class PumpSession {
   CommandSender sender_;
   ValveSession valve_{context_, writes_, controller_, record_};
   std::optional<Instant> contact_at_;
-  /// ControllerRecord::last_seen_at on the boot clock, if that is of this boot.
-  std::optional<Instant> seen_at_;
   Instant cloned_until_{};
   std::unique_ptr<PingResult> ping_result_;
   SettingsNews settings_news_;

@@ -198,12 +198,15 @@ bool PumpTransport::has_heard_controller(NodeId controller) const {
 
 std::vector<ControllerStatus> PumpTransport::list_controllers() const {
   std::vector<ControllerStatus> controllers;
+  const HostClocks now = context_.read_clocks();
   for (const auto& [id, session] : sessions_) {
     const auto& record = session.get_record();
     if (!record) continue;
+    const WallTime last_seen_at = record->get_last_seen_at(now);
     ControllerStatus status{
         .id = id,
-        .last_seen_at = record->last_seen_at,
+        .last_seen_at = last_seen_at,
+        .clock_step = last_seen_at - record->last_seen_at,
         .epoch = record->epoch,
         .has_current_key = record->state_digest == context_.revocations.get_state().digest,
         .is_revoked = context_.revocations.is_revoked(id),
@@ -216,6 +219,23 @@ std::vector<ControllerStatus> PumpTransport::list_controllers() const {
     controllers.push_back(status);
   }
   return controllers;
+}
+
+std::vector<NodeId> PumpTransport::list_unheard_ids() {
+  const AssignmentTableId table = context_.revocations.get_state().assignments.get_table_in_force();
+  if (std::exchange(listed_ids_table_, table) != table) {
+    listed_ids_.clear();
+    latest_listed_pumps_.visit_entries(kNoNode, [this](NodeId id, NodeId pump_id) {
+      if (context_.revocations.resolve_pump(id, pump_id) == context_.identity.get_id())
+        listed_ids_.push_back(id);
+      return true;
+    });
+  }
+  std::vector<NodeId> ids = listed_ids_;
+  std::erase_if(ids, [this](NodeId id) {
+    return has_heard_controller(id) || context_.revocations.is_revoked(id);
+  });
+  return ids;
 }
 
 bool PumpTransport::send_ping(NodeId controller) {
@@ -254,7 +274,7 @@ ValveState PumpTransport::get_valve_state(NodeId controller) const {
   const WallTime::duration step = measure_clock_step();
   ValveState state =
       infer_valve_state(store_, controller, context_.revocations.is_revoked(controller),
-                        context_.wall_clock.get_wall_time(), record);
+                        context_.read_clocks(), record);
   if (state.closes_at) *state.closes_at += step;
   return state;
 }

@@ -19,7 +19,9 @@ namespace fieldmesh {
 /// What a controller's latest authenticated segment said.
 struct ControllerStatus {
   NodeId id{};
+  /// On the present wall clock, which has stepped by `clock_step` since.
   WallTime last_seen_at{};
+  WallTime::duration clock_step{};
   std::optional<std::uint8_t> battery_percent;
   /// The epoch whose key the controller held.
   Epoch epoch{};
@@ -65,6 +67,7 @@ class PumpTransport {
   /// another pump's report of an unheard controller counts, and save the exchange of tables.
   void update_listed_pumps(const std::map<NodeId, NodeId>& pumps) {
     latest_listed_pumps_ = {};
+    listed_ids_table_.reset();
     for (const auto& [id, pump_id] : pumps) latest_listed_pumps_.set_pump(id, pump_id);
     summaries_.set_listed_pumps(pumps);
   }
@@ -106,6 +109,8 @@ class PumpTransport {
   InboxCursor get_last_inbox_cursor() const { return store_.get_last_inbox_cursor(); }
   std::size_t get_queued_count() const { return commands_.get_queued_count(); }
   std::vector<ControllerStatus> list_controllers() const;
+  /// Returns this pump's unrevoked controllers that only its site list knows, in ascending order.
+  std::vector<NodeId> list_unheard_ids();
   bool is_moved_away(NodeId controller) const;
   ValveState get_valve_state(NodeId controller) const;
   [[nodiscard]] bool send_ping(NodeId controller);
@@ -114,6 +119,7 @@ class PumpTransport {
   SettingsSender& get_settings_sender() { return settings_; }
   Quarantine& get_quarantine() { return quarantine_; }
   SummaryExchange& get_summary_exchange() { return summaries_; }
+  HostClocks read_clocks() const { return context_.read_clocks(); }
 
  private:
   PumpSession& get_or_create_session(NodeId controller);
@@ -179,6 +185,9 @@ class PumpTransport {
   Duration wall_offset_ = context_.read_wall_offset();
   PumpTable listed_pumps_;
   PumpTable latest_listed_pumps_;
+  /// The ids that it assigns to this pump under `listed_ids_table_`.
+  std::vector<NodeId> listed_ids_;
+  std::optional<AssignmentTableId> listed_ids_table_;
   /// Newest first.
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.

@@ -25,8 +25,10 @@ ConfirmationTable build_confirmation_table(const PumpTransport& transport) {
   return table;
 }
 
-PumpStatus build_pump_status(const PumpTransport& transport, const SessionMap& sessions,
-                             WallTime now, std::uint32_t image_serial) {
+PumpStatus build_pump_status(PumpTransport& transport, const PumpContext& context,
+                             const SessionMap& sessions) {
+  const WallTime now = context.wall_clock.get_wall_time();
+  const std::uint32_t image_serial = context.network.get_firmware_report().serial;
   PumpStatus status{.firmware = {image_serial}};
   for (const ControllerStatus& controller : transport.list_controllers()) {
     if (controller.is_revoked || controller.is_moved_away) continue;
@@ -34,7 +36,8 @@ PumpStatus build_pump_status(const PumpTransport& transport, const SessionMap& s
     ++status.controller_count;
     if (image_serial != 0)
       ++status.firmware.counts.at(classify_firmware_report(image_serial, controller.firmware));
-    if (now - controller.last_seen_at > kStatusSilenceTime)
+    const WallTime::duration silence = now - controller.last_seen_at;
+    if (silence > kStatusSilenceTime)
       status.silent_controllers.push_back(
           TableEntry::make_unconfirmed(id, controller.last_seen_at));
     if (is_battery_low(controller.battery_percent))
@@ -42,8 +45,13 @@ PumpStatus build_pump_status(const PumpTransport& transport, const SessionMap& s
 
     // Most valves are closed and have no command, which takes no access to the store to tell.
     const ControllerRecord& record = sessions.at(id).get_record().value();
-    if (!record.valve.opening && !record.is_valve_in_doubt && controller.queued_command_count == 0)
+    if (!record.valve.opening && !record.is_valve_in_doubt &&
+        controller.queued_command_count == 0) {
+      // The reader adds `silent_controllers`, so that the status has each of them only once.
+      if (silence >= kMaxValveSilence && silence <= kStatusSilenceTime)
+        status.unknown_valves.push_back({id});
       continue;
+    }
     ValveState valve{ValvePosition::kUnknown};
     if (!record.is_valve_in_doubt) try_store_access([&] { valve = transport.get_valve_state(id); });
     if (valve.position == ValvePosition::kOpen && valve.closes_at) {
@@ -51,6 +59,11 @@ PumpStatus build_pump_status(const PumpTransport& transport, const SessionMap& s
     } else if (valve.position != ValvePosition::kClosed) {
       status.unknown_valves.push_back({id});
     }
+  }
+  // Until then, most of them are only waiting for their first handshake.
+  if (context.get_run_time() >= kMaxValveSilence) {
+    for (const NodeId id : transport.list_unheard_ids()) status.unknown_valves.push_back({id});
+    std::ranges::sort(status.unknown_valves, {}, &TableEntry::id);
   }
   return status;
 }
@@ -76,11 +89,8 @@ SummarySource make_summary_source(PumpTransport& transport, const PumpContext& c
             const bool answers_ping = session.has_session() || session.is_on_standby();
             return (answers_ping && session.send_ping()) || context.network.has_segment_capacity();
           },
-      .build_status =
-          [&transport, &context, &sessions] {
-            return build_pump_status(transport, sessions, context.wall_clock.get_wall_time(),
-                                     context.network.get_firmware_report().serial);
-          },
+      .build_status = [&transport, &context,
+                       &sessions] { return build_pump_status(transport, context, sessions); },
       .find_contact_time =
           [&sessions](NodeId id) {
             const auto session = sessions.find(id);

@@ -18,13 +18,6 @@ enum class ValveEventKind : std::uint8_t {
   kProgramOpen = 4,
 };
 
-/// A reading of the wall clock, and of the host's boot clock, which never steps.
-struct HostClocks {
-  WallTime wall_time;
-  std::uint64_t boot_id = 0;
-  std::chrono::milliseconds uptime{};
-};
-
 struct ValveEvent {
   NodeId controller{};
   ValveEventKind kind{};

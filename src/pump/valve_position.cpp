@@ -8,20 +8,20 @@ namespace {
 constexpr auto kMaxReportDelay = 30s;
 /// A smaller step back only delays ValveState::is_overdue.
 constexpr auto kMaxClockCorrection = 10s;
-/// A controller is heard at least every kMaxReadingIntervalWithoutKeepalive; one loss is tolerated.
-constexpr auto kMaxSilence = 2 * kMaxReadingIntervalWithoutKeepalive + 8s;
 
 /// True if the wall clock has read `time` before `now`, so that the time since then is unknown.
 bool has_stepped_back(WallTime time, WallTime now) { return time > now + kMaxClockCorrection; }
 
-ValveState infer_observed_state(const ControllerRecord& record, bool is_revoked, WallTime now) {
+ValveState infer_observed_state(const ControllerRecord& record, bool is_revoked,
+                                const HostClocks& clocks) {
+  const WallTime now = clocks.wall_time;
   const ValveObservation& observation = record.valve;
   const auto& opening = observation.opening;
   ValveState state{.position = ValvePosition::kUnknown};
   if (observation.version != ValveVersion{}) state.observed_at = observation.observed_at;
   const ValvePosition position = opening ? ValvePosition::kOpen : ValvePosition::kClosed;
   if (state.observed_at) state.observed_position = position;
-  if (record.has_standby_role && !record.is_on_standby(now)) return state;
+  if (record.has_standby_role && !record.is_on_standby(clocks)) return state;
   // After a step back, the end of an opening may have passed. A revoked controller reports none.
   state.is_overdue =
       opening && !is_revoked &&
@@ -38,7 +38,7 @@ ValveState infer_observed_state(const ControllerRecord& record, bool is_revoked,
   if (opening && !record.has_standby_role) state.closes_at = opening->closes_at;
   // An order that this pump lacks may have moved a silent controller.
   const bool is_unknown =
-      is_revoked ? opening.has_value() : std::chrono::abs(now - record.last_seen_at) >= kMaxSilence;
+      is_revoked ? opening.has_value() : now - record.get_last_seen_at(clocks) >= kMaxValveSilence;
   if (!is_unknown && !state.is_overdue) state.position = position;
   return state;
 }
@@ -97,14 +97,15 @@ bool is_closed_by_commands(const PumpStore& store, NodeId controller) {
 }
 
 ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
-                             WallTime now, const ControllerRecord* live_record) {
+                             const HostClocks& clocks, const ControllerRecord* live_record) {
+  const WallTime now = clocks.wall_time;
   // A commit between the two reads then makes the record the newer one.
   const std::vector<Command> commands = list_relevant_commands(store, controller);
   ControllerRecord stored_record{.is_valve_in_doubt = true};
   if (const auto row = live_record ? std::nullopt : store.find_controller(controller))
     stored_record = parse_controller_row(*row);
   const ControllerRecord& record = live_record ? *live_record : stored_record;
-  ValveState state = infer_observed_state(record, is_revoked, now);
+  ValveState state = infer_observed_state(record, is_revoked, clocks);
 
   // A disk that refuses readings commits a command without its controller's record. A record of
   // version 0.3.0 has no observation.

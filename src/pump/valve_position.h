@@ -9,6 +9,10 @@
 
 namespace fieldmesh {
 
+/// After this silence a valve's position is unknown. A controller is heard at least every
+/// kMaxReadingIntervalWithoutKeepalive; one loss is tolerated.
+inline constexpr auto kMaxValveSilence = 2 * kMaxReadingIntervalWithoutKeepalive + 8s;
+
 enum class ValvePosition : std::uint8_t { kClosed, kOpen, kOpening, kClosing, kUnknown };
 inline constexpr std::array kValvePositionNames{"closed", "open", "opening", "closing", "unknown"};
 
@@ -43,6 +47,7 @@ bool is_closed_by_commands(const PumpStore& store, NodeId controller);
 /// `is_revoked` means that the controller will send nothing more. `live_record` is the pump's own,
 /// which is newer than the stored one; another process has none.
 ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
-                             WallTime now, const ControllerRecord* live_record = nullptr);
+                             const HostClocks& clocks,
+                             const ControllerRecord* live_record = nullptr);
 
 }  // namespace fieldmesh

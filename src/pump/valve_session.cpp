@@ -70,7 +70,7 @@ void ValveSession::handle_contact() {
     if (!is_end_of_opening(report.outcome) || !opening || opening->command_id != report.command_id)
       continue;
     opening.reset();
-    record_->valve.observed_at = context_.get_contact_time();
+    record_->valve.observed_at = context_.get_contact_time().wall_time;
     writes_.stage_controller(controller_, *record_);
     // A restart has changed the version, and a fail-safe the movement count.
     if (report.outcome != ValveOutcome::kElapsed) is_query_needed_ = true;
@@ -150,7 +150,7 @@ void ValveSession::observe_valve(const ValveStatus& status, const StateDigest& s
     ended_opening_id_ = observation.opening->command_id;
   }
   observation.version = status.version;
-  observation.observed_at = context_.get_contact_time();
+  observation.observed_at = context_.get_contact_time().wall_time;
   if (!status.is_open()) {
     observation.opening.reset();
   } else if (!observation.opening ||

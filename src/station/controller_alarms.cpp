@@ -4,6 +4,7 @@
 #include "pump/pump_store.h"
 #include "pump/valve_position.h"
 #include "pump_store/outcome_lists.h"
+#include "pump_store/valve_events.h"
 #include "station/device_list.h"
 
 namespace fieldmesh::station {
@@ -86,10 +87,11 @@ std::optional<std::string> check_unlisted_controllers(std::vector<NodeId> ids,
 
 std::vector<NodeId> query_overdue_ids(const PumpStore& store, const ControllerTable& table,
                                       WallTime now) {
+  const HostClocks clocks = read_host_clocks(now);
   std::vector<NodeId> ids;
   for (const auto& [id, entry] : table.entries) {
     if (entry.state != ControllerState::kRevoked &&
-        infer_valve_state(store, id, /*is_revoked=*/false, now).is_overdue)
+        infer_valve_state(store, id, /*is_revoked=*/false, clocks).is_overdue)
       ids.push_back(id);
   }
   return ids;

@@ -1,6 +1,7 @@
 #include "station/controller_json.h"
 
 #include "pump_store/system_wall_clock.h"
+#include "pump_store/valve_events.h"
 #include "pump_store/valve_json.h"
 
 namespace fieldmesh::station {
@@ -39,7 +40,8 @@ Json encode_last_valve_command(NodeId id, const PumpStore& store) {
 Json encode_current_valve_state(NodeId id, const ControllerTable& table, const PumpStore& store,
                                 PumpClient& pump) {
   const bool is_revoked = table.entries.at(id).state == ControllerState::kRevoked;
-  const ValveState state = infer_valve_state(store, id, is_revoked, get_system_time());
+  const ValveState state =
+      infer_valve_state(store, id, is_revoked, read_host_clocks(get_system_time()));
   if (!table.has_storage_error || state.position == ValvePosition::kUnknown)
     return encode_valve_state(state);
   try {

@@ -4,6 +4,7 @@
 #include "host/json_document.h"
 #include "pump/controller_record.h"
 #include "pump_store/system_wall_clock.h"
+#include "pump_store/valve_events.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -31,11 +32,14 @@ bool has_left_pump(NodeId id, const Site& site, const ControllerTable& table) {
   return id == site.id ? !is_assigned(site, table) : table.revoked_ids.contains(id);
 }
 
-ControllerEntry make_entry(const ControllerRecord& record, const StateDigest& pump_digest) {
+ControllerEntry make_entry(const ControllerRecord& record, const StateDigest& pump_digest,
+                           const HostClocks& now) {
+  const WallTime last_seen_at = record.get_last_seen_at(now);
   // Equal epoch numbers would not suffice: two sides of a partition can revoke different ids.
   ControllerEntry entry{.state = record.state_digest == pump_digest ? ControllerState::kCurrent
                                                                     : ControllerState::kBehind,
-                        .last_seen_at = record.last_seen_at,
+                        .last_seen_at = last_seen_at,
+                        .clock_step = last_seen_at - record.last_seen_at,
                         .epoch = record.epoch};
   if (record.battery_percent <= 100) entry.battery_percent = record.battery_percent;
   entry.diagnostics = make_diagnostics(record);
@@ -73,18 +77,19 @@ ControllerTable load_controller_table(PumpClient& pump, const SqlitePumpStore& s
       if (has_left_pump(id, site, table)) table.former_entries.try_emplace(id);
     }
   }
+  const HostClocks now = read_host_clocks(get_system_time());
   for (const ControllerRow& row : rows) {
     const Site* site = sites.find_site(row.id);
     const bool has_left = site && has_left_pump(row.id, *site, table);
     const ControllerRecord record = parse_controller_row(row);
-    ControllerEntry entry = make_entry(record, digest);
+    ControllerEntry entry = make_entry(record, digest, now);
     // Without a site list, only the controller's report shows whose it is.
     const NodeId reported_pump_id = record.report.provisioned_pump_id;
     const bool is_foreign =
         reported_pump_id != kNoNode && record.is_secondary &&
         resolve_pump(table.assignments, row.id, reported_pump_id) != table.pump_id;
-    entry.is_on_standby = is_foreign && record.is_on_standby(get_system_time()) &&
-                          !table.revoked_ids.contains(table.pump_id);
+    entry.is_on_standby =
+        is_foreign && record.is_on_standby(now) && !table.revoked_ids.contains(table.pump_id);
     entry.has_standby_role = record.has_standby_role;
     const bool is_former = (site ? has_left : is_foreign) && !entry.is_on_standby;
     if (entry.is_on_standby) table.former_entries.erase(row.id);

@@ -17,7 +17,9 @@ inline constexpr std::array kControllerStateNames{"current", "behind", "never_se
 struct ControllerEntry {
   ControllerState state = ControllerState::kNeverSeen;
   // From the latest end-to-end authenticated segment.
+  /// On the present wall clock, which has stepped by `clock_step` since.
   std::optional<WallTime> last_seen_at;
+  WallTime::duration clock_step{};
   std::optional<std::uint8_t> battery_percent;
   std::optional<Epoch> epoch;
   std::optional<Diagnostics> diagnostics;

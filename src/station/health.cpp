@@ -256,7 +256,7 @@ bool may_await_suspect(const Health& health, const char* code) {
   });
 }
 
-/// After a step back of the clock, such a controller looks heard although it may be silent.
+/// True if the clock has stepped between Health::time and the query of `table`.
 bool has_future_contact(const ControllerTable& table, WallTime now) {
   return std::ranges::any_of(table.entries, [now](const auto& controller) {
     const ControllerEntry& entry = controller.second;

@@ -1,6 +1,5 @@
 #include "station/program_alarm.h"
 
-#include "pump_store/system_wall_clock.h"
 #include "station/device_list.h"
 
 namespace fieldmesh::station {
@@ -27,7 +26,8 @@ std::string describe_run_failures(const ProgramRun& run, const SiteIndex& sites)
 }  // namespace
 
 std::optional<std::string> RunFailureMonitor::check_latest_runs(
-    const ProgramStore& store, const std::vector<StoredProgram>& programs, const SiteIndex& sites) {
+    const ProgramStore& store, const std::vector<StoredProgram>& programs, const SiteIndex& sites,
+    const HostClocks& clocks) {
   std::map<std::int64_t, RunFailure> finished_runs;
   std::vector<std::string> messages;
   for (const StoredProgram& stored : programs) {
@@ -37,11 +37,12 @@ std::optional<std::string> RunFailureMonitor::check_latest_runs(
           key.is_finished && known != finished_runs_.end()) {
         failure = known->second;
       } else if (const std::optional<StoredRun> found = store.find_run(key)) {
-        failure = {found->run.occurrence.time, describe_run_failures(found->run, sites)};
+        failure = {found->run, describe_run_failures(found->run, sites)};
+        failure.run.batches = {};
       }
-      if (key.is_finished) finished_runs[key.id] = failure;
-      if (!failure.message.empty() && get_system_time() - failure.start < kRunLookback)
+      if (!failure.message.empty() && failure.run.update_clocks(clocks) < kRunLookback)
         messages.push_back(failure.message);
+      if (key.is_finished) finished_runs[key.id] = failure;
       if (!failure.message.empty() || key.is_finished) break;
     }
   }

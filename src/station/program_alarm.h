@@ -11,11 +11,12 @@ class RunFailureMonitor {
   /// A program's alarm lasts until a later run has finished.
   std::optional<std::string> check_latest_runs(const ProgramStore& store,
                                                const std::vector<StoredProgram>& programs,
-                                               const SiteIndex& sites);
+                                               const SiteIndex& sites, const HostClocks& clocks);
 
  private:
   struct RunFailure {
-    WallTime start;
+    /// Without its batches.
+    ProgramRun run;
     /// Empty if the run has none.
     std::string message;
   };

@@ -76,8 +76,8 @@ void ProgramScheduler::advance_store(ProgramStore& store) {
     });
   }
   advance_missed_runs(store, std::chrono::steady_clock::now() + kBacklogTimeSlice);
-  alarms_.incomplete_run =
-      failure_monitor_.check_latest_runs(store, programs, *sites_.get_loaded_index());
+  alarms_.incomplete_run = failure_monitor_.check_latest_runs(
+      store, programs, *sites_.get_loaded_index(), read_host_clocks(get_system_time()));
 }
 
 void ProgramScheduler::advance_run(ProgramStore& store, const RunKey& key) {

@@ -105,12 +105,15 @@ void MessagePeriod::add_period(const MessagePeriod& other) {
 void Recovery::add_unreported_controllers(const ControllerTable& table) {
   const auto add_controller = [this](NodeId id, const ControllerEntry& entry, bool is_current) {
     const bool is_revoked = entry.state == ControllerState::kRevoked;
-    if (entry.has_inventory && entry.last_seen_at >= loss.started_at) {
+    // The times of `loss` are also what the clock showed then.
+    std::optional<WallTime> seen_at = entry.last_seen_at;
+    if (seen_at) *seen_at -= entry.clock_step;
+    if (entry.has_inventory && seen_at >= loss.started_at) {
       if (is_current && !ids_with_ranges.contains(id)) sites[id].unknown.emplace();
       return;
     }
-    const bool had_left = (is_revoked || !is_current) && entry.last_seen_at &&
-                          *entry.last_seen_at + kMaxContactInterval < loss.last_kept_at;
+    const bool had_left = (is_revoked || !is_current) && seen_at &&
+                          *seen_at + kMaxContactInterval < loss.last_kept_at;
     if (had_left || entry.is_stored_spare) return;
     sites[id].has_reported = false;
     sites[id].is_revoked = is_revoked;

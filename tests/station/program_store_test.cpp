@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "pump/memory_pump_store.h"
+#include "station/program_alarm.h"
 #include "station/run_decider.h"
 #include "support/temporary_directory.h"
 
@@ -49,6 +50,22 @@ TEST_F(ProgramStoreTest, RunsAfterACorrectionOfTheClockAreTheLatest) {
       starts.push_back(load_run(key).occurrence.time);
     EXPECT_EQ(starts, (std::vector<WallTime>{kMidnight + 48h, kMidnight + 24h, future, kMidnight}));
   }
+}
+
+TEST_F(ProgramStoreTest, OnlyTheUptimeEndsTheAlarmOfAFailedRun) {
+  start_run(kMidnight, kMidnight);
+  const RunKey key = store_->list_unfinished_runs().at(0);
+  ProgramRun run = load_run(key);
+  run.batches[0].valves[0].result = WateringResult::kMissed;
+  store_->update_run(key, run, /*is_finished=*/true);
+  RunFailureMonitor monitor;
+  const auto check_runs = [&](WallTime now) {
+    return monitor.check_latest_runs(*store_, store_->load_programs(),
+                                     SiteIndex(std::vector<Site>{}), read_clocks(now));
+  };
+  EXPECT_TRUE(check_runs(kMidnight + 2 * kRunLookback));
+  uptime_ += kRunLookback;
+  EXPECT_FALSE(check_runs(kMidnight));
 }
 
 TEST_F(ProgramStoreTest, PauseStopsTheLaterBatchesOfARunThatIsDecidedAfterItsEnd) {

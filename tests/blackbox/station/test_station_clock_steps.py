@@ -108,3 +108,23 @@ def test_reboot_after_a_long_silence_raises_the_alarm_only_after_a_long_outage(
     assert ("clock_wrong" in station.get_alarms()) == is_alarm_expected
     station.deliver_readings(b"spring")
     assert ("clock_wrong" in station.get_alarms()) == is_alarm_expected
+
+
+@pytest.mark.parametrize("is_pump_restarted", [False, True])
+@pytest.mark.parametrize("step_s", [DAY_S, -DAY_S])
+def test_step_of_the_clock_changes_no_contacts_age(station, step_s, is_pump_restarted):
+    clock = FakeClock(station)
+    clock.start_pump()
+    clock.start_server()
+    station.deliver_readings(b"last contact")
+    station.mesh.stop_node(RELAY)
+    clock.set_offset(step_s)
+    if is_pump_restarted:
+        clock.start_pump()
+    table = station.get_json("controllers")
+    (row,) = [row for row in table["rows"] if row[0] == RELAY]
+    age_s = time.time() + step_s - row[table["columns"].index("last_seen_us")] / 1e6
+    assert 0 <= age_s < 100
+    assert "outbox_filling" not in station.get_alarms()
+    pump = station.mesh.connect_client(PUMP)
+    assert pump.call_method("pump_status", pump=PUMP)["silent_controllers"] == []

@@ -10,7 +10,7 @@ struct RevokedValveTest : ValveTest {
   }
   ValvePosition get_stored_position() {
     return infer_valve_state(pump.disk.pump_store, kControllerId, /*is_revoked=*/true,
-                             environment.get_wall_time())
+                             pump.transport->read_clocks())
         .position;
   }
 };

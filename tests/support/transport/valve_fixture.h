@@ -51,7 +51,7 @@ struct ValveTest : SessionTest {
   }
   ValveState get_valve_state() {
     return infer_valve_state(pump.disk.pump_store, kControllerId, /*is_revoked=*/false,
-                             environment.get_wall_time());
+                             pump.transport->read_clocks());
   }
   ValvePosition get_position() { return get_valve_state().position; }
 };
