@@ -10,7 +10,12 @@ using ContactJson = nlohmann::ordered_json;
 constexpr DocumentFormat kContactFormat{"fieldmesh-contacts", 2};
 
 WallTime parse_contact_time(const ContactJson& json) {
-  return WallTime{WallTime::duration{json.get<std::int64_t>()}};
+  // No difference of two such times overflows in microseconds.
+  constexpr WallTime::duration kMaxTime = std::chrono::years{10'000};
+  const WallTime::duration time{json.get<std::int64_t>()};
+  if (time < -kMaxTime || time > kMaxTime)
+    throw std::invalid_argument("each time must be within 10,000 years of 1970");
+  return WallTime{time};
 }
 
 std::int64_t encode_contact_time(WallTime time) { return time.time_since_epoch().count(); }

@@ -242,6 +242,10 @@ ALTER TABLE ranges ADD COLUMN first_origin_ms INTEGER;
 ALTER TABLE ranges ADD COLUMN last_origin_ms INTEGER;
 ALTER TABLE ranges ADD COLUMN checksum INTEGER;
 ALTER TABLE settings ADD COLUMN checksum INTEGER;
+-- These three also cover the rowid.
+ALTER TABLE heard_devices ADD COLUMN checksum INTEGER;
+ALTER TABLE borrowed_ids ADD COLUMN checksum INTEGER;
+ALTER TABLE assignment_table ADD COLUMN checksum INTEGER;
 
 -- One row for each run of commits in one boot of the host, with no step of its clock.
 CREATE TABLE clock_spans (
@@ -285,6 +289,7 @@ CREATE TABLE valve_events (
   boot_id    INTEGER NOT NULL,
   uptime_ms  INTEGER NOT NULL,
   time_ms    INTEGER NOT NULL,
+  checksum   INTEGER,
   PRIMARY KEY (controller, kind)
 ) STRICT, WITHOUT ROWID;
 )sql";

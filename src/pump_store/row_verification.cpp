@@ -24,6 +24,10 @@ void verify_row_checksums(Database database) {
   store.verify_commands();
   store.verify_settings();
   store.load_controllers();
+  store.load_heard_devices();
+  store.load_assigned_ids();
+  store.load_table_version();
+  store.load_valve_events();
   if (const auto damage = store.find_damage()) throw CorruptDatabaseError(*damage);
 }
 

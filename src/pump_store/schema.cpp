@@ -117,7 +117,7 @@ void emulate_checksum_tables(Database& database, int version) {
       "PRAGMA temp_store = MEMORY;"
       "CREATE TEMP TABLE clock_spans (position, host_boot_id, booted_at_ms, first_ms, last_ms);"
       "CREATE TEMP TABLE command_details (position INTEGER PRIMARY KEY, requester, checksum);"
-      "CREATE TEMP TABLE valve_events (controller, kind, boot_id, uptime_ms, time_ms);"
+      "CREATE TEMP TABLE valve_events (controller, kind, boot_id, uptime_ms, time_ms, checksum);"
       "CREATE TEMP {}",
       version < 6 ? "TABLE inbox_details (cursor INTEGER PRIMARY KEY, error_ms, "
                     "previous_distance, checksum)"

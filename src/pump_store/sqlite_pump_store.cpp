@@ -154,7 +154,9 @@ void SqlitePumpStore::write_rows(const PumpBatch& batch) {
   }
   for (const auto& [id, reporter] : batch.heard_devices) {
     if (has_lost_heard_devices_) break;
-    database_.execute_statement("INSERT OR REPLACE INTO heard_devices VALUES (?, ?)", id, reporter);
+    database_.execute_statement(
+        "INSERT OR REPLACE INTO heard_devices VALUES (?1, ?2, row_checksum(?1, ?1, ?2))", id,
+        reporter);
   }
   for (const auto& [id, row] : batch.settings) {
     database_.execute_statement(
@@ -164,13 +166,15 @@ void SqlitePumpStore::write_rows(const PumpBatch& batch) {
         row.reported_at, row.has_dropped_values);
   }
   if (batch.table_version && !has_lost_table_version_) {
-    database_.execute_statement("REPLACE INTO assignment_table (rowid, version) VALUES (1, ?)",
-                                *batch.table_version);
+    database_.execute_statement(
+        "REPLACE INTO assignment_table (rowid, version, checksum) VALUES (1, ?1, row_checksum(1, "
+        "?1))",
+        *batch.table_version);
   }
   if (batch.assigned_ids && !has_lost_assigned_ids_) {
     database_.execute_statement("DELETE FROM borrowed_ids");
     for (const NodeId id : *batch.assigned_ids)
-      database_.execute_statement("INSERT INTO borrowed_ids VALUES (?)", id);
+      database_.execute_statement("INSERT INTO borrowed_ids VALUES (?1, row_checksum(?1, ?1))", id);
   }
 }
 
@@ -316,9 +320,11 @@ std::vector<ControllerRow> SqlitePumpStore::load_controllers() const {
 HeardDeviceMap SqlitePumpStore::load_heard_devices() const {
   HeardDeviceMap devices;
   has_lost_heard_devices_ = !try_store_access([&] {
-    for (Query row = database_.start_query("SELECT id, reporter FROM heard_devices");
-         row.fetch_row();)
-      devices.emplace(row.get_integer<NodeId>(0), row.get_integer<NodeId>(1));
+    for (Query row = database_.start_query("SELECT rowid, * FROM heard_devices");
+         row.fetch_row();) {
+      row.verify_checksum(3, "heard_devices");
+      devices.emplace(row.get_integer<NodeId>(1), row.get_integer<NodeId>(2));
+    }
   });
   return devices;
 }
@@ -341,17 +347,22 @@ SettingsRow SqlitePumpStore::load_settings(NodeId controller) const {
 std::set<NodeId> SqlitePumpStore::load_assigned_ids() const {
   std::set<NodeId> ids;
   has_lost_assigned_ids_ = !try_store_access([&] {
-    for (Query row = database_.start_query("SELECT id FROM borrowed_ids"); row.fetch_row();)
-      ids.insert(row.get_integer<NodeId>(0));
+    for (Query row = database_.start_query("SELECT rowid, * FROM borrowed_ids"); row.fetch_row();) {
+      const bool is_intact = try_store_access([&] { row.verify_checksum(2, "borrowed_ids"); });
+      ids.insert(is_intact ? row.get_integer<NodeId>(1) : kNoNode);
+    }
   });
+  // It stands for an assignment of unknown ids.
+  if (has_lost_assigned_ids_) ids.insert(kNoNode);
   return ids;
 }
 
 std::optional<std::uint16_t> SqlitePumpStore::load_table_version() const {
   std::optional<std::uint16_t> version;
   has_lost_table_version_ = !try_store_access([&] {
-    Query row = database_.start_query("SELECT version FROM assignment_table");
-    if (row.fetch_row()) version = row.get_integer<std::uint16_t>(0);
+    Query row = database_.start_query("SELECT rowid, * FROM assignment_table");
+    if (row.fetch_row() && try_store_access([&] { row.verify_checksum(2, "assignment_table"); }))
+      version = row.get_integer<std::uint16_t>(1);
   });
   return version;
 }

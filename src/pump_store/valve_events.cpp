@@ -11,8 +11,11 @@ HostClocks read_host_clocks(WallTime now) {
 
 void write_valve_event(Database& database, const ValveEvent& event) {
   database.execute_statement(
-      "INSERT INTO valve_events VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE "
-      "SET boot_id = ?3, uptime_ms = ?4, time_ms = ?5 WHERE boot_id != ?3 OR uptime_ms < ?4",
+      "INSERT INTO valve_events VALUES (?1, ?2, ?3, ?4, ?5, row_checksum(?1, ?2, ?5, ?3, ?4)) "
+      "ON CONFLICT DO UPDATE "
+      "SET boot_id = ?3, uptime_ms = ?4, time_ms = ?5, checksum = excluded.checksum "
+      "WHERE boot_id != ?3 OR uptime_ms < ?4 "
+      "OR checksum != row_checksum(controller, kind, time_ms, boot_id, uptime_ms)",
       event.controller, event.kind, event.time.boot_id, event.time.uptime.count(),
       event.time.wall_time);
 }
@@ -20,8 +23,9 @@ void write_valve_event(Database& database, const ValveEvent& event) {
 std::vector<ValveEvent> load_valve_events(const Database& database) {
   std::vector<ValveEvent> events;
   for (Query row = database.start_query(
-           "SELECT controller, kind, time_ms, boot_id, uptime_ms FROM valve_events");
+           "SELECT controller, kind, time_ms, boot_id, uptime_ms, checksum FROM valve_events");
        row.fetch_row();) {
+    row.verify_checksum(5, "valve_events");
     events.push_back({row.get_integer<NodeId>(0),
                       row.get_integer<ValveEventKind>(1),
                       {row.get_time(2), row.get_integer<std::uint64_t>(3),

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/text.h"
+#include "station/program_checksums.h"
 #include "station/program_schema.h"
 #include "station/program_store.h"
 
@@ -20,6 +21,17 @@ std::optional<std::string> validate_definition(std::string_view definition) {
   }
 }
 
+/// Returns the SQL condition that a row of `table` is not known to be damaged.
+std::string make_row_filter(const Database& database, ProgramTable table) {
+  return has_program_checksums(database) ? make_intact_condition(table) : "1";
+}
+
+/// Returns the SQL expression of a program's definition, which is empty if its row is damaged.
+std::string make_definition_column(const Database& database) {
+  return fmt::format("iif({}, definition, x'')",
+                     make_row_filter(database, ProgramTable::kPrograms));
+}
+
 struct ProgramState {
   std::string definition;
   bool is_paused = false;
@@ -33,8 +45,8 @@ std::map<std::string, ProgramState> load_program_states(const PumpDirectory& dir
   const bool has_change_times = database.query_integer<int>("PRAGMA user_version") >= 2;
   std::map<std::string, ProgramState> states;
   for (Query row = database.start_query(
-           fmt::format("SELECT name, definition, is_paused, effective_at_ms, {} FROM programs",
-                       has_change_times ? "changed_at_ms" : "0"));
+           fmt::format("SELECT name, {}, is_paused, effective_at_ms, {} FROM programs",
+                       make_definition_column(database), has_change_times ? "changed_at_ms" : "0"));
        row.fetch_row();) {
     states.emplace(to_string_view(row.get_blob(0)),
                    ProgramState{std::string(to_string_view(row.get_blob(1))),
@@ -51,7 +63,8 @@ DeletionTimes load_deletion_times(const PumpDirectory& directory) {
   DeletionTimes times;
   if (database.query_integer<int>("PRAGMA user_version") < 2) return times;
   try {
-    for (Query row = database.start_query("SELECT name, changed_at_ms FROM deletions");
+    for (Query row = database.start_query("SELECT name, changed_at_ms FROM deletions WHERE " +
+                                          make_intact_condition(ProgramTable::kDeletions));
          row.fetch_row();)
       times.emplace(to_string_view(row.get_blob(0)), row.get_time(1));
   } catch (const CorruptDatabaseError& error) {
@@ -81,7 +94,7 @@ void copy_programs(const PumpDirectory& source, const PumpDirectory& target) {
   }
   fs::remove(target.get_program_path());
   ProgramStore::create_file(target);
-  Database copy(target.get_program_path(), Database::Access::kReadWrite);
+  Database copy = open_program_database(target);
   const Database database(source.get_program_path(), Database::Access::kReadOnly);
   copy.run_transaction([&] {
     write_program_file_id(copy, read_program_file_id(database));
@@ -147,8 +160,14 @@ void merge_programs(const ProgramHistory& current, const ProgramHistory& backup,
       }
       ++program_count;
     } else if (is_valid && !validate_definition(current.states.at(name).definition)) {
-      database.execute_statement("UPDATE programs SET definition = ? WHERE name = ?",
-                                 to_bytes(state.definition), to_bytes(name));
+      // The damage may have removed a pause.
+      database.execute_statement(
+          fmt::format(
+              "UPDATE programs SET definition = ?, is_paused = is_paused OR (? AND NOT "
+              "{}){} WHERE name = ?",
+              make_row_filter(database, ProgramTable::kPrograms),
+              has_program_checksums(database) ? fmt::format(", checksum = {}", kNoChecksum) : ""),
+          to_bytes(state.definition), state.is_paused, to_bytes(name));
       result.repaired_names.push_back(name);
     }
     if (!is_later) continue;
@@ -167,7 +186,8 @@ std::optional<ProgramDefinitions> read_program_definitions(const PumpDirectory& 
   ProgramDefinitions definitions;
   try {
     database.verify_table("programs");
-    for (Query row = database.start_query("SELECT name, definition FROM programs");
+    for (Query row = database.start_query(
+             fmt::format("SELECT name, {} FROM programs", make_definition_column(database)));
          row.fetch_row();) {
       definitions.emplace(to_string_view(row.get_blob(0)),
                           validate_definition(to_string_view(row.get_blob(1))));
@@ -187,7 +207,9 @@ bool has_damaged_programs(const PumpDirectory& directory) {
   try {
     const Database database(directory.get_program_path(), Database::Access::kReadOnly);
     Query row = database.start_query("PRAGMA integrity_check(1)");
-    return !row.fetch_row() || to_string_view(row.get_blob(0)) != "ok";
+    return !row.fetch_row() || to_string_view(row.get_blob(0)) != "ok" ||
+           database.query_integer<bool>("SELECT 1 FROM programs WHERE NOT " +
+                                        make_row_filter(database, ProgramTable::kPrograms));
   } catch (const CorruptDatabaseError&) {
     return true;
   }

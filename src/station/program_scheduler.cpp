@@ -78,6 +78,7 @@ void ProgramScheduler::advance_store(ProgramStore& store) {
   advance_missed_runs(store, std::chrono::steady_clock::now() + kBacklogTimeSlice);
   alarms_.incomplete_run = failure_monitor_.check_latest_runs(
       store, programs, *sites_.get_loaded_index(), read_host_clocks(get_system_time()));
+  store.check_damage();
 }
 
 void ProgramScheduler::advance_run(ProgramStore& store, const RunKey& key) {

@@ -4,6 +4,7 @@
 
 #include "crypto/host_crypto.h"
 #include "host/file.h"
+#include "station/program_checksums.h"
 #include "station/program_run.h"
 
 namespace fieldmesh::station {
@@ -91,7 +92,8 @@ void create_program_database(const PumpDirectory& directory) {
   if (exists && query_schema_version(open_program_file(path)) != 0) return;
   // The file appears atomically with its schema, so an existing file without one is damaged.
   Database memory(":memory:", Database::Access::kReadWrite);
-  memory.execute_script(fmt::format("{}{}", kProgramSchemaVersion1, kProgramSchemaVersion2));
+  memory.execute_script(fmt::format("{}{}{}", kProgramSchemaVersion1, kProgramSchemaVersion2,
+                                    make_checksum_schema()));
   Bytes<sizeof(ProgramFileId)> random_bytes{};
   SystemEntropy().fill_random(random_bytes);
   write_program_file_id(memory, std::bit_cast<ProgramFileId>(random_bytes) | 1);
@@ -119,7 +121,12 @@ Database open_program_database(const PumpDirectory& directory) {
     throw DatabaseError(fmt::format("{} has schema version {}, expected at most {}", path.native(),
                                     version, kProgramSchemaVersion));
   }
+  if (version == kProgramSchemaVersion) install_checksum_triggers(database);
   return database;
+}
+
+bool has_program_checksums(const Database& database) {
+  return query_schema_version(database) >= kProgramSchemaVersion;
 }
 
 ProgramFileId read_program_file_id(const Database& database) {
@@ -131,11 +138,15 @@ void write_program_file_id(Database& database, ProgramFileId id) {
 }
 
 void migrate_program_database(Database& database) {
-  if (query_schema_version(database) == kProgramSchemaVersion) return;
-  database.run_transaction([&] {
-    // Another process may have migrated it first.
-    if (query_schema_version(database) == 1) database.execute_script(kProgramSchemaVersion2);
-  });
+  if (!has_program_checksums(database)) {
+    database.run_transaction([&] {
+      // Another process may have migrated it first.
+      if (query_schema_version(database) != 1) return;
+      database.execute_script(kProgramSchemaVersion2 + make_checksum_schema());
+      write_all_checksums(database);
+    });
+  }
+  install_checksum_triggers(database);
 }
 
 }  // namespace fieldmesh::station

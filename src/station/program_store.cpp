@@ -1,6 +1,7 @@
 #include "station/program_store.h"
 
 #include "host/file.h"
+#include "station/program_checksums.h"
 #include "station/program_schema.h"
 #include "station/run_planner.h"
 
@@ -14,9 +15,10 @@ std::vector<StoredProgram> query_programs(const Database& database, std::string_
   std::vector<std::string> definitions;
   for (Query row = database.start_query(
            fmt::format("SELECT name, definition, is_paused, effective_at_ms, min_clock_ms, "
-                       "is_restored, duration_s FROM programs "
-                       "LEFT JOIN timetables ON program = name {}",
-                       clauses),
+                       "is_restored, duration_s, {} FROM programs "
+                       "LEFT JOIN timetables ON program = name AND {} {}",
+                       make_intact_condition(ProgramTable::kPrograms),
+                       make_intact_condition(ProgramTable::kTimetables), clauses),
            values...);
        row.fetch_row();) {
     definitions.emplace_back(to_string_view(row.get_blob(1)));
@@ -25,12 +27,20 @@ std::vector<StoredProgram> query_programs(const Database& database, std::string_
                       .is_paused = row.get_integer<bool>(2),
                       .effective_at = row.get_time(3),
                       .is_restored = row.get_integer<bool>(5)});
+    if (!row.get_integer<bool>(7)) {
+      stored.error = fmt::format(
+          "the record of program {:?} is damaged; set the program again, or restore a backup",
+          stored.program.name);
+      // The damage may be in this flag, and a paused program raises no alarm.
+      stored.is_paused = false;
+    }
     if (row.get_time(4) != WallTime{}) stored.min_clock = row.get_time(4);
     if (const auto duration_s = row.get_integer<std::int64_t>(6); duration_s > 0)
       stored.duration = std::chrono::seconds(duration_s);
   }
   // A pause waits for the read lock, so that is released first.
   for (std::size_t index = 0; index < programs.size(); ++index) {
+    if (!programs[index].error.empty()) continue;
     try {
       programs[index].program = parse_program(definitions[index]);
     } catch (const std::exception& exception) {
@@ -63,13 +73,21 @@ void stop_runs(Database& database, ByteView name) {
       name);
 }
 
+/// Also those that belong to no program, as the damage may be in the name.
+void delete_damaged_runs(Database& database, ByteView name) {
+  database.execute_statement(fmt::format("DELETE FROM runs WHERE (program = ? OR program NOT IN "
+                                         "(SELECT name FROM programs)) AND NOT {}",
+                                         make_intact_condition(ProgramTable::kRuns)),
+                             name);
+}
+
 }  // namespace
 
 void delete_program(Database& database, const std::string& name, WallTime time) {
   const ByteView key = to_bytes(name);
   stop_runs(database, key);
   database.execute_statement(
-      "REPLACE INTO deletions VALUES "
+      "REPLACE INTO deletions (name, changed_at_ms) VALUES "
       "(?1, max(?2, coalesce((SELECT changed_at_ms + 1 FROM programs WHERE name = ?1), 0)))",
       key, time);
   database.execute_statement("DELETE FROM programs WHERE name = ?", key);
@@ -116,6 +134,10 @@ void ProgramStore::save_program(const Program& program, const ProgramRun& timeta
     }
     start_due_runs(program.name, clocks);
     database.execute_statement(
+        fmt::format("UPDATE programs SET definition = x'', checksum = {} WHERE name = ? AND NOT {}",
+                    kNoChecksum, make_intact_condition(ProgramTable::kPrograms)),
+        name);
+    database.execute_statement(
         "INSERT INTO programs (name, definition, effective_at_ms, changed_at_ms) "
         "VALUES (?1, ?2, ?3, "
         "max(?3, coalesce((SELECT changed_at_ms + 1 FROM deletions WHERE name = ?1), 0))) "
@@ -135,10 +157,12 @@ void ProgramStore::change_program(const std::string& name, ProgramChange change,
     if (!database.query_integer<bool>("SELECT 1 FROM programs WHERE name = ?", key))
       throw make_unknown_program_error(name);
     if (change == ProgramChange::kResume) {
-      database.execute_statement(
+      const std::size_t resumed_count = database.execute_statement(
           "UPDATE programs SET is_paused = 0, effective_at_ms = ?1, min_clock_ms = NULL, "
           "changed_at_ms = max(changed_at_ms + 1, ?1) WHERE name = ?2 AND is_paused",
           clocks.wall_time, key);
+      // No earlier start is due any more, so none of them repeats.
+      if (resumed_count > 0) try_store_access([&] { delete_damaged_runs(database, key); });
       return;
     }
     start_due_runs(name, clocks);
@@ -198,8 +222,10 @@ void ProgramStore::record_clock(WallTime now) {
 }
 
 ProgramRun ProgramStore::load_timetable(const Program& program) const {
-  if (Query row = get_database().start_query("SELECT document FROM timetables WHERE program = ?",
-                                             to_bytes(program.name));
+  if (Query row = get_database().start_query(
+          fmt::format("SELECT document FROM timetables WHERE program = ? AND {}",
+                      make_intact_condition(ProgramTable::kTimetables)),
+          to_bytes(program.name));
       row.fetch_row()) {
     return parse_run(to_string_view(row.get_blob(0)));
   }
@@ -219,9 +245,11 @@ void ProgramStore::save_timetable(const Program& program, const ProgramRun& time
   const std::string definition = serialize_json(encode_program(program));
   const std::string document = serialize_run(timetable);
   get_database().execute_statement(
-      "INSERT INTO timetables SELECT name, ?1, ?2 FROM programs WHERE name = ?3 AND definition = "
-      "?4 "
-      "ON CONFLICT DO UPDATE SET duration_s = ?1, document = ?2 WHERE document != ?2",
+      fmt::format("INSERT INTO timetables (program, duration_s, document) "
+                  "SELECT name, ?1, ?2 FROM programs WHERE name = ?3 AND definition = ?4 "
+                  "ON CONFLICT DO UPDATE SET duration_s = ?1, document = ?2, checksum = {} "
+                  "WHERE document != ?2 OR NOT {}",
+                  kNoChecksum, make_intact_condition(ProgramTable::kTimetables)),
       timetable.get_duration().count(), to_bytes(document), to_bytes(program.name),
       to_bytes(definition));
 }
@@ -329,15 +357,32 @@ std::vector<RunKey> ProgramStore::list_unfinished_runs() const {
 
 std::optional<StoredRun> ProgramStore::find_run(const RunKey& key) const {
   Query row = get_database().start_query(
-      "SELECT document, is_stopped, is_finished, coalesce(stopped_after_ms, -1) FROM runs WHERE id "
-      "= ?",
+      fmt::format("SELECT document, is_stopped, is_finished, coalesce(stopped_after_ms, -1), {} "
+                  "FROM runs WHERE id = ?",
+                  make_intact_condition(ProgramTable::kRuns)),
       key.id);
-  if (!row.fetch_row()) return std::nullopt;
+  if (!row.fetch_row()) {
+    // Another process may have deleted it.
+    try_store_access([this] { database_.verify_table("runs"); });
+    return std::nullopt;
+  }
+  if (!row.get_integer<bool>(4)) {
+    database_.record_damage(
+        fmt::format("the record of run {} is damaged, so no pause closes its valves; resuming its "
+                    "program deletes it",
+                    key.id));
+    return std::nullopt;
+  }
   StoredRun stored{parse_run(to_string_view(row.get_blob(0))), row.get_integer<bool>(2)};
   stored.run.is_stopped = row.get_integer<bool>(1);
   if (const auto elapsed_ms = row.get_integer<std::int64_t>(3); elapsed_ms >= 0)
     stored.run.stopped_after = std::chrono::milliseconds(elapsed_ms);
   return stored;
+}
+
+void ProgramStore::check_damage() const {
+  get_database().verify_table("programs");
+  if (const auto damage = database_.find_damage()) throw CorruptDatabaseError(*damage);
 }
 
 void ProgramStore::copy_to(const PumpDirectory& target) const {

@@ -89,7 +89,10 @@ class ProgramStore {
                                 std::size_t max_count) const;
   /// In order of insertion.
   std::vector<RunKey> list_unfinished_runs() const;
+  /// Returns nullopt for a damaged run, which so stops no other.
   std::optional<StoredRun> find_run(const RunKey& key) const;
+  /// Throws CorruptDatabaseError if a program has vanished, or find_run() has met a damaged run.
+  void check_damage() const;
 
   /// Writes a snapshot to `target`, with `is_restored` set. It does not migrate the file.
   void copy_to(const PumpDirectory& target) const;

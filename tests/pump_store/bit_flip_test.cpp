@@ -9,6 +9,8 @@
 #include "host/text.h"
 #include "pump_store/inbox_query.h"
 #include "pump_store/range_table.h"
+#include "pump_store/row_verification.h"
+#include "station/program_store.h"
 #include "station/service_state.h"
 #include "support/pump_store_fixture.h"
 
@@ -30,8 +32,8 @@ void write_byte(const std::filesystem::path& path, std::size_t offset, char byte
 
 /// Calls `check_file` while each `stride`-th bit from `begin` on is flipped. It skips unused space.
 void flip_bits(const std::filesystem::path& path, std::size_t begin, std::size_t stride,
-               const std::function<void()>& check_file) {
-  const std::string contents = read_file(path).value();
+               const std::function<void()>& check_file, std::size_t end = SIZE_MAX) {
+  const std::string contents = read_file(path).value().substr(0, end);
   for (std::size_t bit = 8 * begin; bit < 8 * contents.size(); bit += stride) {
     const std::size_t offset = bit / 8;
     if (contents.compare(offset, 8, std::string(8, '\0')) == 0) continue;
@@ -156,6 +158,122 @@ TEST_F(BitFlipTest, DamagedClockSpansStopNoReadingAfterALoss) {
   write_byte(path, (page - 1) * kDatabasePageBytes, 0);
   reopen_store();
   EXPECT_TRUE(store->commit_batch({.messages = {make_message(kMessageCount + 1)}}));
+}
+
+/// Calls `check_file` for each bit of the used bytes of the first page of `table`.
+void flip_table_bits(const std::filesystem::path& path, std::string_view table, std::size_t stride,
+                     const std::function<void()>& check_file) {
+  const auto page =
+      Database(path, Database::Access::kReadWrite)
+          .query_integer<std::size_t>(
+              "SELECT rootpage FROM sqlite_schema WHERE name = CAST(? AS TEXT)", to_bytes(table));
+  SCOPED_TRACE(table);
+  flip_bits(path, (page - 1) * kDatabasePageBytes, stride, check_file, page * kDatabasePageBytes);
+}
+
+TEST_F(BitFlipTest, AuxiliaryTablesGiveNoValueThatWasNotWritten) {
+  reopen_store();
+  const HeardDeviceMap devices{{NodeId{300}, NodeId{40}}};
+  ASSERT_TRUE(store->commit_batch({.cancels = {{NodeId{7}, "", true}},
+                                   .assigned_ids = std::set{NodeId{500}},
+                                   .table_version = 600,
+                                   .heard_devices = devices}));
+  const ValveEvent event = store->load_valve_events().at(0);
+  store.reset();
+  const auto open_database = [&] {
+    return Database(fmt::format("file:{}?immutable=1", path.native()), Database::Access::kReadOnly);
+  };
+  for (const char* table : {"heard_devices", "borrowed_ids", "assignment_table", "valve_events"}) {
+    std::size_t refused_backup_count = 0;
+    flip_table_bits(path, table, 1, [&] {
+      // A known issue: a damaged header can make a row look like one of schema 6.
+      bool lacks_checksum = false;
+      try_store_access([&] {
+        lacks_checksum = std::string_view(table) != "valve_events" &&
+                         open_database().query_integer<bool>(
+                             fmt::format("SELECT 1 FROM {} WHERE checksum IS NULL", table));
+      });
+      if (lacks_checksum) return;
+      const SqlitePumpStore reader(open_database(), clock);
+      for (const auto& device : reader.load_heard_devices()) EXPECT_EQ(device, *devices.begin());
+      for (const NodeId id : reader.load_assigned_ids())
+        EXPECT_TRUE(id == NodeId{500} || id == kNoNode);
+      EXPECT_EQ(reader.load_table_version().value_or(600), 600);
+      try_store_access([&] {
+        for (const auto& [controller, kind, time] : reader.load_valve_events()) {
+          EXPECT_TRUE(controller == event.controller && kind == event.kind &&
+                      time.boot_id == event.time.boot_id && time.uptime == event.time.uptime);
+        }
+      });
+      if (refused_backup_count == 0 && reader.find_damage())
+        refused_backup_count +=
+            try_store_access([&] { verify_row_checksums(open_database()); }) ? 0 : 1;
+    });
+    EXPECT_EQ(refused_backup_count, 1) << table;
+  }
+}
+
+struct ProgramDamageTest : testing::Test {
+  static constexpr WallTime kMidnight{std::chrono::days(21'000)};
+
+  ProgramDamageTest() {
+    station::ProgramStore::create_file(directory);
+    station::ProgramStore store(directory);
+    store.save_program(program, timetable, {kMidnight - 1h, 1, 1h});
+    store.start_run(timetable, list_occurrences(program, kMidnight - 1s, kMidnight).at(0), clocks);
+    store.change_program("night", station::ProgramChange::kPause, clocks);
+  }
+
+  TemporaryDirectory root;
+  const station::PumpDirectory directory{root.get_path()};
+  const std::filesystem::path path = directory.get_program_path();
+  const HostClocks clocks{kMidnight, 1, 2h};
+  const station::Program program{"night", 0s, 0x7F, "UTC", {{"North", 60s}}};
+  const station::ProgramRun timetable{
+      .program_name = "night",
+      .time_zone = "UTC",
+      .batches = {{.begin = 0s, .end = 60s, .valves = {{NodeId{2}}}}}};
+};
+
+TEST_F(ProgramDamageTest, FlippedBitChangesNoProgramOrRunUnnoticed) {
+  const auto read_contents = [&] {
+    const station::ProgramStore store(directory);
+    std::string text;
+    for (const station::StoredProgram& stored : store.load_programs()) {
+      if (!stored.error.empty()) throw StoreError(stored.error);
+      text += fmt::format("{} {} {}", encode_program(stored.program).dump(), stored.is_paused,
+                          stored.effective_at.time_since_epoch().count());
+    }
+    if (const auto stored = store.find_run({.id = 1}))
+      text += fmt::format("{} {}", serialize_run(stored->run), stored->run.is_stopped);
+    for (const station::RunBatch& batch : store.load_timetable(program).batches) {
+      EXPECT_EQ(batch.end, 60s);
+      for (const station::RunValve& valve : batch.valves) EXPECT_EQ(valve.controller, NodeId{2});
+    }
+    store.check_damage();
+    return text;
+  };
+  const std::string expected = read_contents();
+  for (const char* table : {"programs", "runs", "timetables"}) {
+    flip_table_bits(path, table, 3,
+                    [&] { try_store_access([&] { EXPECT_EQ(read_contents(), expected); }); });
+  }
+}
+
+TEST_F(ProgramDamageTest, OnlySettingAProgramRepairsItAndResumingDeletesItsDamagedRun) {
+  Database(path, Database::Access::kReadWrite)
+      .execute_script("UPDATE programs SET checksum = 1; UPDATE runs SET checksum = 1");
+  station::ProgramStore store(directory);
+  store.record_clock(kMidnight - 2h);
+  EXPECT_FALSE(store.load_program("night").error.empty());
+  store.save_program(program, timetable, clocks);
+  EXPECT_EQ(store.load_program("night").error, "");
+  EXPECT_TRUE(store.load_program("night").is_paused);
+  EXPECT_FALSE(store.find_run({.id = 1}));
+  EXPECT_THROW(store.check_damage(), CorruptDatabaseError);
+  store.change_program("night", station::ProgramChange::kResume, clocks);
+  EXPECT_TRUE(store.list_unfinished_runs().empty());
+  EXPECT_TRUE(store.list_due_starts(store.load_program("night"), kMidnight + 1s).empty());
 }
 
 TEST(PublishPositionTest, FlippedBitNeverAdvancesThePosition) {

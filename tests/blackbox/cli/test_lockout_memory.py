@@ -97,7 +97,7 @@ def test_answer_is_unknown_once_a_pump_has_reported_more_devices_than_are_stored
         "station.db",
         """WITH RECURSIVE series(n) AS
              (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 320000)
-           INSERT INTO heard_devices SELECT n + 1000, 9 FROM series""",
+           INSERT INTO heard_devices (id, reporter) SELECT n + 1000, 9 FROM series""",
     )
     station.mesh.start_nodes(PUMP)
     assert "more devices than a farm can have" in query_answer()
@@ -130,10 +130,11 @@ def test_contacts_at_an_order_outlast_a_restart_unless_their_file_is_damaged(spa
     spare_farm.run_command("cluster start 1")
     assert read_listening_start(directory) == (order_time, order_time)
 
-    spare_farm.run_command("cluster stop 1")
-    path.write_text("{")
-    spare_farm.run_command("cluster start 1")
-    assert read_listening_start(directory) == (None, None)
+    for text in ("{", json.dumps(document | {"ordered_ms": 2**63 - 1})):
+        spare_farm.run_command("cluster stop 1")
+        path.write_text(text)
+        spare_farm.run_command("cluster start 1")
+        assert read_listening_start(directory) == (None, None)
 
 
 def test_settled_silence_outlasts_a_restart_and_a_later_order(spare_farm):

@@ -1,5 +1,6 @@
 """Damage in station.db is detected, and stops only the controllers that need the damaged bytes."""
 
+import json
 import shutil
 import signal
 
@@ -12,6 +13,7 @@ from support.database_damage import (
     list_leaf_pages,
     query_rows,
 )
+from support.known_issues import KnownIssueError, mark_known_issue
 from support.local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 
 AFFECTED, OTHER = RELAY, THIEF
@@ -159,3 +161,17 @@ def test_unwritable_cursor_ranges_stop_no_open(station, run_on_node, path):
     pump = station.mesh.connect_client(PUMP)
     assert pump.call_method("valve_open", controller=RELAY, duration_s=60)["state"] == "queued"
     assert station.mesh.get_status(PUMP)["storage_error"]
+
+
+@mark_known_issue("no checksum or count covers the set of a table's rows")
+def test_vanished_command_is_noticed(station, run_on_node, path):
+    run_on_node(PUMP, "valve", "close", AFFECTED, "--wait")
+    run_on_node(PUMP, "valve", "open", AFFECTED, "--duration=1h", "--wait")
+    stop_pump(station)
+    (page,) = list_leaf_pages(path, "commands_by_kind")
+    flip_bit(path, (page - 1) * PAGE_BYTES + 4, 0x02)  # The page's two cells become none.
+    station.mesh.start_nodes(PUMP)
+    station.start_server()
+    status, content = station.send_request(f"/api/v1/controllers/{AFFECTED}/valve")
+    if status == 200 and len(json.loads(content)["commands"]) < 2:
+        raise KnownIssueError("the history omits commands without an error")
