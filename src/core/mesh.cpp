@@ -13,10 +13,12 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       confirmer_(links_),
       handshake_(environment_, links_, reconciler_),
       key_manager_(environment_, platform.flash, revocations, links_, *this),
-      order_fetcher_(environment_, links_, revocations),
+      order_stream_(environment_, links_, revocations),
+      order_fetcher_(environment_, links_, revocations, order_stream_),
       reconciler_(environment_, links_, monitor_, key_manager_, order_fetcher_),
       monitor_(environment_, links_, handshake_, reconciler_),
-      dissemination_(environment_, links_, key_manager_, order_fetcher_, reconciler_, monitor_),
+      dissemination_(environment_, links_, key_manager_, order_stream_, order_fetcher_, reconciler_,
+                     monitor_),
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, monitor_, revocations, routes_, advertiser_, suspicions_),
       beacon_receiver_(environment_, links_, handshake_, monitor_, router_, routes_),
@@ -33,6 +35,7 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
   TransmitScheduler& scheduler = links_.scheduler;
   scheduler.add_source(dissemination_.wave, kKey);
   scheduler.add_source(dissemination_.flood, kKey);
+  scheduler.add_source(order_stream_, kKey);
   scheduler.add_source(dissemination_.key_disseminator, kKey);
   scheduler.add_source(handshake_, kControl);
   scheduler.add_source(monitor_, kControl);

@@ -101,6 +101,7 @@ class Mesh final : public Network, private EpochListener {
   Confirmer confirmer_;
   Handshake handshake_;
   KeyManager key_manager_;
+  OrderStream order_stream_;
   OrderFetcher order_fetcher_;
   Reconciler reconciler_;
   NeighborMonitor monitor_;

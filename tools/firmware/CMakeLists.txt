@@ -27,6 +27,8 @@ add_library(firmware OBJECT ${core_sources} ${firmware_sources}
 # -O2 for everything takes 60 KiB more; see journal/firmware-costs.md.
 set(hot_sources ${core_sources})
 list(FILTER hot_sources EXCLUDE REGEX "/core/(epoch|identity|update)/")
+# Public-key operations take nearly all the time of a handshake.
+list(FILTER hot_sources EXCLUDE REGEX "/core/(link/|transport/session_)handshake")
 list(APPEND hot_sources ${source_root}/core/epoch/revocation_log.cpp
      ${source_root}/core/epoch/stored_order.cpp)
 set_source_files_properties(${hot_sources} PROPERTIES COMPILE_OPTIONS -O2)

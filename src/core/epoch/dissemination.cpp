@@ -11,19 +11,20 @@ constexpr int kMaxHoldReplyTimeouts = 2;
 }  // namespace
 
 Dissemination::Dissemination(Environment& environment, Links& links, KeyManager& key_manager,
-                             OrderFetcher& fetcher, Reconciler& reconciler,
+                             OrderStream& stream, OrderFetcher& fetcher, Reconciler& reconciler,
                              NeighborMonitor& monitor)
     : environment_(environment),
       links_(links),
       key_manager_(key_manager),
+      stream_(stream),
       fetcher_(fetcher),
       monitor_(monitor),
       tokens_(environment.crypto, environment.identity.root_key),
       receiver_(environment, key_manager),
       wave(environment, links, tokens_),
-      flood(environment, links, key_manager.get_revocations(), receiver_, wave),
+      flood(environment, links, key_manager.get_revocations(), receiver_, stream, wave),
       key_disseminator(environment, links, key_manager, monitor, wave, flood),
-      server(environment, links, key_manager, receiver_, reconciler, fetcher) {
+      server(environment, links, key_manager, receiver_, stream, reconciler, fetcher) {
   restore_tokens();
   is_final_key_relayed_ = key_manager_.get_revocations().get_final_key_index().has_final_key();
 }
@@ -59,6 +60,8 @@ void Dissemination::handle_order_broadcast(const Frame& frame) {
   const auto message = parse_order_chunk_message(frame.body);
   if (!message) return environment_.count_drop(DropReason::kMalformed);
   const ExpectedChunk& position = message->position;
+  if (message->chunk.empty())
+    return handle_advert(links_.neighbors.find_session(frame.header.source), *message, false);
   if (!receiver_.can_check_signature(nullptr)) {
     if (const auto head = parse_order_head(message->chunk); head && head->token)
       tokens_.try_advance(*head->token);
@@ -77,6 +80,13 @@ void Dissemination::handle_order_broadcast(const Frame& frame) {
   if (!held_chunk_) handle_new_broadcast(frame.header.source, *message);
 }
 
+void Dissemination::handle_advert(const Neighbor* sender, const OrderChunkMessage& advert,
+                                  bool is_unicast) {
+  if (sender == nullptr) return;
+  flood.record_advert(*sender, advert);
+  fetcher_.handle_advert(*sender, advert, is_unicast);
+}
+
 void Dissemination::refill_budgets() {
   if (!tokens_.take_advance()) return;
   receiver_.expect_forgeries();
@@ -92,15 +102,20 @@ void Dissemination::handle_new_broadcast(NodeId sender, const OrderChunkMessage&
   } else if (const auto head = receiver_.admit_head(message, nullptr)) {
     hold_head(sender, message, *head);
   } else if (relation == ChunkRelation::kAfterGap) {
-    fetcher_.handle_hint(links_.neighbors.find_session(sender), message.sender_epoch,
-                         environment_.get_contention_time());
+    const Neighbor* neighbor = links_.neighbors.find_session(sender);
+    if (stream_.is_active() && neighbor != nullptr) return fetcher_.handle_gap(*neighbor);
+    fetcher_.handle_hint(neighbor, message.sender_epoch, environment_.get_contention_time());
   }
 }
 
 void Dissemination::hold_head(NodeId sender, const OrderChunkMessage& message,
                               const OrderHead& head) {
-  held_chunk_ = {sender, message.sender_epoch, message.position, OrderChunk(head.bytes),
-                 environment_.get_time()};
+  held_chunk_ = {sender,
+                 message.sender_epoch,
+                 message.position,
+                 OrderChunk(head.bytes),
+                 environment_.get_time(),
+                 message.is_streamed};
   if (head.token) wave.start_wave(*head.token, WakeWave::Role::kRelay);
   wave.wake_speculatively();
   if (!head.token || !tokens_.try_use_order_token(*head.token, message.unverified_hop_count))
@@ -108,25 +123,33 @@ void Dissemination::hold_head(NodeId sender, const OrderChunkMessage& message,
   receiver_.expect_forgeries();
   const RevocationLog& revocations = key_manager_.get_revocations();
   OrderChunkMessage relayed = held_chunk_->get_message();
-  relayed.sender_epoch =
-      head.chunk_count == 1 ? revocations.preview_epoch(head) : revocations.get_state().epoch;
+  if (!message.is_streamed) {
+    relayed.sender_epoch =
+        head.chunk_count == 1 ? revocations.preview_epoch(head) : revocations.get_state().epoch;
+  }
   relayed.unverified_hop_count =
       std::min<std::uint8_t>(message.unverified_hop_count, UINT8_MAX - 1) + 1;
   flood.relay_unverified_head(relayed);
 }
 
 void Dissemination::hold_last_chunk(NodeId sender, const OrderChunkMessage& message) {
-  held_chunk_ = {sender, message.sender_epoch, message.position, OrderChunk(message.chunk),
-                 environment_.get_time()};
+  held_chunk_ = {sender,
+                 message.sender_epoch,
+                 message.position,
+                 OrderChunk(message.chunk),
+                 environment_.get_time(),
+                 message.is_streamed};
+  stream_.set_held_chunk(held_chunk_->bytes);
   receiver_.record_progress();
   wave.record_progress();
   flood.relay_last_chunk(held_chunk_->get_message());
-  fetcher_.handle_flood_progress(links_.neighbors.find_session(sender), message.sender_epoch);
+  record_progress(sender, message.sender_epoch);
 }
 
 void Dissemination::merge_held_chunk() {
   if (!held_chunk_) return;
   flood.drop_held_chunk();
+  stream_.set_held_chunk({});
   const HeldChunk chunk = *std::exchange(held_chunk_, std::nullopt);
   const OrderChunkMessage message = chunk.get_message();
   merge_broadcast(chunk.sender, message);
@@ -136,24 +159,52 @@ void Dissemination::merge_held_chunk() {
 }
 
 void Dissemination::merge_broadcast(NodeId sender, const OrderChunkMessage& message) {
-  if (!receiver_.merge_chunk(message, nullptr)) return;
+  if (receiver_.merge_chunk(message, nullptr)) relay_merged_chunk(sender, message);
+}
+
+void Dissemination::relay_merged_chunk(NodeId sender, const OrderChunkMessage& message) {
+  stream_.record_chunk(message, sender == kNoNode && !fetcher_.is_following_flood());
   relay_new_chunks(message.position.order_id,
                    message.position.chunk_index == 0 ? message.chunk : ByteView{});
+  record_progress(sender, message.sender_epoch);
+  // The key of a state on the way would only cause traffic, which the next order ends.
+  if (stream_.is_active() && !key_manager_.get_revocations().get_expected_chunk() &&
+      key_manager_.get_state().epoch <= stream_.get_claimed_epoch())
+    key_manager_.set_key_timeout(kStreamTimeout / 2);
+}
+
+void Dissemination::record_progress(NodeId sender, Epoch sender_epoch) {
   // The order may have revoked the sender.
-  fetcher_.handle_flood_progress(links_.neighbors.find_session(sender), message.sender_epoch);
+  const Neighbor* relay = links_.neighbors.find_session(sender);
+  if (stream_.is_active()) {
+    if (environment_.is_low_power()) wave.await_key(stream_.get_remaining_time());
+    fetcher_.handle_stream_progress(relay);
+  } else if (sender != kNoNode) {
+    fetcher_.handle_flood_progress(relay, sender_epoch);
+  }
 }
 
 void Dissemination::handle_order_chunk(const AuthenticatedFrame& frame) {
   const auto message = parse_order_chunk_message(frame.payload);
   if (!message) return environment_.count_drop(DropReason::kMalformed);
+  if (message->chunk.empty()) return handle_advert(&frame.sender, *message, true);
+  if (!stream_.get_held_chunk().empty() && stream_.is_active() &&
+      message->position.order_id == held_chunk_->position.order_id)
+    return;
   merge_held_chunk();
-  if (!fetcher_.is_awaiting_answer(frame.sender)) return merge_late_answer(frame.sender, *message);
-  links_.duty_cycle.record_exchange(frame.sender);
+  const bool is_awaited = fetcher_.is_awaiting_answer(frame.sender);
   const ChunkRelation relation = receiver_.classify_chunk(message->position);
+  if (stream_.is_active() && relation == ChunkRelation::kExpected &&
+      message->position.chunk_index >= kMaxBurstFrameCount &&
+      key_manager_.get_revocations().is_genuine_last_chunk(message->chunk)) {
+    if (is_awaited) fetcher_.handle_answer(OrderOutcome::kIncomplete);
+    return hold_last_chunk(kNoNode, *message);
+  }
+  if (!is_awaited) return merge_late_answer(frame.sender, *message);
+  links_.duty_cycle.record_exchange(frame.sender);
   const auto outcome = receiver_.merge_chunk(*message, &frame.sender);
   if (outcome) {
-    relay_new_chunks(message->position.order_id,
-                     message->position.chunk_index == 0 ? message->chunk : ByteView{});
+    relay_merged_chunk(kNoNode, *message);
   } else if (relation == ChunkRelation::kUnknownHead || relation == ChunkRelation::kExpected) {
     const auto head = parse_order_head(message->chunk);
     fetcher_.skip_order(message->position.order_id,
@@ -171,7 +222,7 @@ void Dissemination::merge_late_answer(const Neighbor& sender, const OrderChunkMe
   const auto head = parse_order_head(head_bytes);
   // Only the awaited source may displace a partial order, so a longer one counts as a broadcast.
   if (receiver_.merge_chunk(message, head && head->chunk_count == 1 ? &sender : nullptr))
-    relay_new_chunks(message.position.order_id, head_bytes);
+    relay_merged_chunk(kNoNode, message);
 }
 
 void Dissemination::relay_new_chunks(const OrderId& order_id, ByteView head_bytes) {
@@ -224,6 +275,7 @@ void Dissemination::handle_state_change() {
 }
 
 void Dissemination::handle_key_adoption() {
+  stream_.handle_key_adoption();
   wave.handle_key_adoption(key_manager_.is_awaiting_final_key());
   key_disseminator.handle_key_adoption();
   fetcher_.handle_key_adoption();

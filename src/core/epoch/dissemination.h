@@ -5,6 +5,7 @@
 //   KeyDisseminator  The key is wrapped for the neighbours that the stored state does not revoke.
 //
 // All three are broadcasts. A node that misses one asks a neighbour (OrderFetcher, OrderServer).
+// A backlog of orders travels in the same way, as an OrderStream.
 // This class hands each received frame to those parts.
 //
 // See docs/epochs.md.
@@ -18,7 +19,8 @@ namespace fieldmesh {
 class Dissemination {
  public:
   Dissemination(Environment& environment, Links& links, KeyManager& key_manager,
-                OrderFetcher& fetcher, Reconciler& reconciler, NeighborMonitor& monitor);
+                OrderStream& stream, OrderFetcher& fetcher, Reconciler& reconciler,
+                NeighborMonitor& monitor);
 
   RevocationLog::Result submit_order(ByteView order);
 
@@ -37,17 +39,20 @@ class Dissemination {
   Instant get_verification_time() const;
 
  private:
-  /// A broadcast chunk whose merge takes long, and so waits for its relay: a head, or the last
+  /// A chunk whose merge takes long, and so waits for its relay: a head, or the last
   /// chunk of an order.
   struct HeldChunk {
-    NodeId sender{};
+    NodeId sender{};  // kNoNode in an answer.
     Epoch sender_epoch{};
     ExpectedChunk position;
     OrderChunk bytes;
     Instant received_at{};
+    bool is_streamed = false;
 
     bool is_head() const { return position.chunk_index == 0; }
-    OrderChunkMessage get_message() const { return {sender_epoch, position, bytes}; }
+    OrderChunkMessage get_message() const {
+      return {sender_epoch, position, bytes, 0, is_streamed};
+    }
   };
 
   /// Relays an order that has added only the name of the final key.
@@ -64,12 +69,19 @@ class Dissemination {
   void merge_broadcast(NodeId sender, const OrderChunkMessage& message);
   /// On a saturated channel, most answers arrive after the next request has gone to another source.
   void merge_late_answer(const Neighbor& sender, const OrderChunkMessage& message);
+  void handle_advert(const Neighbor* sender, const OrderChunkMessage& advert, bool is_unicast);
+  /// Passes on the chunk of `message`, which the node has merged. `sender` has broadcast it, and is
+  /// kNoNode for an answer.
+  void relay_merged_chunk(NodeId sender, const OrderChunkMessage& message);
+  /// Tells the fetcher and the wave of a chunk that the node has gained. `sender` is as above.
+  void record_progress(NodeId sender, Epoch sender_epoch);
   /// `head` is empty unless the new chunks include the order's head.
   void relay_new_chunks(const OrderId& order_id, ByteView head);
 
   Environment& environment_;
   Links& links_;
   KeyManager& key_manager_;
+  OrderStream& stream_;
   OrderFetcher& fetcher_;
   NeighborMonitor& monitor_;
   TokenWindow tokens_;

@@ -58,6 +58,10 @@ class KeyManager {
   bool would_adopt(Epoch epoch, const KeyCommitment& commitment) const;
   /// An overheard offer claims that a key of `epoch` exists. That postpones the key timeout, once.
   void record_key_claim(Epoch epoch);
+  /// Replaces the key timeout of the present state, if that is running.
+  void set_key_timeout(Duration timeout) {
+    if (generate_at_ != kNever) schedule_generation(KeyOrigin::kTimeout, timeout);
+  }
   /// Adds a key of the current state that `sender`, an unrevoked neighbour, wrapped for this node.
   void add_key(const EpochKey& key, NodeId sender);
   /// Wraps the adopted key.

@@ -18,6 +18,7 @@ constexpr Duration kMaxRequestInterval = 4s;
 void OrderFetcher::handle_status(const Neighbor& sender, const StatusMessage& status) {
   const RevocationState& state = revocations_.get_state();
   if (is_awaiting_answer(sender)) repeat_request();
+  sources_[sender.index].progress = make_progress(status.epoch, status.key ? 1 : 0);
   // The node with the lower epoch fetches first; that raises its epoch to at least the other's.
   if (status.digest == state.digest || status.epoch < state.epoch) {
     remove_source(sender.index);
@@ -59,6 +60,49 @@ void OrderFetcher::handle_flood_progress(const Neighbor* sender, Epoch epoch) {
   handle_hint(sender, epoch, timeout);
 }
 
+void OrderFetcher::handle_advert(const Neighbor& sender, const OrderChunkMessage& advert,
+                                 bool is_unicast) {
+  const Progress progress = make_progress(advert.sender_epoch, advert.position.chunk_index);
+  sources_[sender.index].progress = progress;
+  if (is_unicast && is_awaiting_answer(sender)) return repeat_request();
+  if (progress <= stream_.get_progress()) return;
+  if (stream_.is_active()) return handle_gap(sender);
+  add_source(is_unicast ? confirmed_ : hinted_, sender, advert.sender_epoch,
+             environment_.get_contention_time());
+}
+
+void OrderFetcher::handle_gap(const Neighbor& sender) {
+  Source& source = sources_[sender.index];
+  source.progress = std::max(source.progress, Progress{to_underlying(stream_.get_progress()) + 1});
+  if (!past_gap_.contains(sender.index)) source.due_at = {};
+  past_gap_.insert(sender.index);
+  confirmed_.insert(sender.index);
+  if (requested_ && request_at_ != kNever) return;
+  const Duration delay = environment_.get_contention_time();
+  request_at_ =
+      std::min(request_at_, environment_.get_time() + environment_.draw_delay(delay / 2, delay));
+}
+
+void OrderFetcher::handle_stream_progress(const Neighbor* relay) {
+  const Instant now = environment_.get_time();
+  const Duration timeout = environment_.get_reply_timeout();
+  flood_active_until_ = now + 4 * timeout;
+  poll_at_ = now + (relay != nullptr ? 2 : 1) * timeout;
+  past_gap_.clear();
+  if (relay == nullptr) {
+    if (requested_) sources_[*requested_].wasted_count = 0;
+    return;
+  }
+  confirmed_.insert(relay->index);
+  sources_[relay->index].wasted_count = 0;
+  request_at_ = std::min(request_at_, poll_at_);
+  // Where many nodes share each broadcast, their answers would take more air than the flood.
+  if (!links_.neighbors.has_many_links() && !links_.scheduler.is_dense()) return;
+  for (Source& source : sources_) source.progress = {};
+  requested_.reset();
+  request_at_ = poll_at_;
+}
+
 void OrderFetcher::handle_answer(std::optional<OrderOutcome> outcome) {
   if (!requested_) return;  // The order has revoked its source.
   Source& source = sources_[*requested_];
@@ -73,8 +117,9 @@ void OrderFetcher::handle_answer(std::optional<OrderOutcome> outcome) {
   // The rest of the burst postpones the next request, but useless chunks do so only once.
   const Duration contention_time = environment_.get_contention_time();
   const Instant now = environment_.get_time();
-  request_at_ = outcome ? now + contention_time / 2
-                        : std::min(request_at_, now + source.wasted_count * 2 * contention_time);
+  request_at_ = outcome || stream_.is_active()
+                    ? now + contention_time / 2
+                    : std::min(request_at_, now + source.wasted_count * 2 * contention_time);
 }
 
 void OrderFetcher::skip_order(const OrderId& order_id, bool is_covered) {
@@ -149,9 +194,14 @@ void OrderFetcher::refund_request(NeighborIndex index) {
 
 void OrderFetcher::transmit_next(Instant now) {
   if (now < hint_budget_.get_available_time()) hinted_.clear();
+  const bool is_streaming = stream_.is_active();
+  const Progress progress = stream_.get_progress();
+  const auto is_polled = [&](NeighborIndex index) {
+    return is_streaming && sources_[index].progress <= progress;
+  };
   const auto get_due_time = [&](NeighborIndex index) {
-    return std::max(
-        {now, sources_[index].due_at, links_.neighbors[index].quality.get_retry_time()});
+    return std::max({now, is_polled(index) ? poll_at_ : now, sources_[index].due_at,
+                     links_.neighbors[index].quality.get_retry_time()});
   };
   const auto index = (confirmed_ | hinted_).find_minimum([&](NeighborIndex candidate) {
     const LinkQuality& quality = links_.neighbors[candidate].quality;
@@ -161,6 +211,7 @@ void OrderFetcher::transmit_next(Instant now) {
                       quality.get_cost());
   });
   request_at_ = index ? get_due_time(*index) : kNever;
+  if (is_streaming) requested_.reset();
   if (!index || request_at_ > now) return;
 
   Source& source = sources_[*index];
@@ -172,6 +223,7 @@ void OrderFetcher::transmit_next(Instant now) {
   requested_ = index;
   is_refunded_ = false;
   request_at_ = now + environment_.get_reply_timeout() / 2;
+  if (is_polled(*index)) poll_at_ = request_at_;
   source.due_at = now + compute_backoff(4 * environment_.get_contention_time(), source.wasted_count,
                                         kMaxRequestInterval);
   // A key alone comes in one frame, which is not worth the listening.

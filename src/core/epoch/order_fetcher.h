@@ -7,10 +7,12 @@
 // A source may hold hundreds of orders that the node's state covers. The node scans past them with
 // a cursor, and a limited number of such requests cause no backoff.
 //
+// In a stream, it asks a source that is known to be ahead at once, and the others after a stall.
+//
 // See docs/epochs.md#catch-up.
 #pragma once
 
-#include "core/epoch/order_messages.h"
+#include "core/epoch/order_stream.h"
 #include "core/epoch/status_message.h"
 #include "core/link/links.h"
 
@@ -18,8 +20,9 @@ namespace fieldmesh {
 
 class OrderFetcher final : public FrameSource {
  public:
-  OrderFetcher(Environment& environment, Links& links, const RevocationLog& revocations)
-      : environment_(environment), links_(links), revocations_(revocations) {}
+  OrderFetcher(Environment& environment, Links& links, const RevocationLog& revocations,
+               const OrderStream& stream)
+      : environment_(environment), links_(links), revocations_(revocations), stream_(stream) {}
 
   /// The neighbours whose statuses show orders that the node lacks.
   NeighborSet get_sources() const { return confirmed_; }
@@ -38,6 +41,12 @@ class OrderFetcher final : public FrameSource {
   void handle_offer(const Neighbor* sender, Epoch epoch, Duration delay);
   /// A broadcast has brought a chunk, so requests wait while the flood may bring the rest.
   void handle_flood_progress(const Neighbor* sender, Epoch epoch);
+  /// `sender` has shown its progress in a stream. An advert also ends each of its answers.
+  void handle_advert(const Neighbor& sender, const OrderChunkMessage& advert, bool is_unicast);
+  /// `sender` has a chunk of a stream that the node lacks. Anyone can forge that.
+  void handle_gap(const Neighbor& sender);
+  /// The node has gained a chunk of a stream. `relay` is null unless a neighbour has broadcast it.
+  void handle_stream_progress(const Neighbor* relay);
   /// `outcome` is that of a chunk from the neighbour whose answer is awaited.
   void handle_answer(std::optional<OrderOutcome> outcome);
   /// The awaited neighbour has sent an order that the node has not stored. `is_covered` is false
@@ -49,7 +58,9 @@ class OrderFetcher final : public FrameSource {
   void handle_key_adoption();
   void remove_source(NeighborIndex index);
 
-  Instant get_transmit_deadline() const override { return std::max(request_at_, retry_at_); }
+  Instant get_transmit_deadline() const override {
+    return stream_.get_held_chunk().empty() ? std::max(request_at_, retry_at_) : kNever;
+  }
   void transmit_next(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
@@ -61,6 +72,7 @@ class OrderFetcher final : public FrameSource {
     /// The requests that have brought covered orders.
     std::uint16_t scan_count = 0;
     std::uint8_t wasted_count = 0;
+    Progress progress{};
   };
 
   void add_source(NeighborSet& set, const Neighbor& neighbor, Epoch epoch, Duration delay);
@@ -74,11 +86,16 @@ class OrderFetcher final : public FrameSource {
   Environment& environment_;
   Links& links_;
   const RevocationLog& revocations_;
+  const OrderStream& stream_;
+  /// In a stream, the sources that are not known to be ahead are not asked before this instant.
+  Instant poll_at_{};
   Instant flood_active_until_{};
   Instant postponable_until_{};
   std::optional<Instant> fetched_order_at_;
   NeighborSet confirmed_;
   NeighborSet hinted_;
+  /// A gap has ended its backoff since the last new chunk.
+  NeighborSet past_gap_;
   std::optional<NeighborIndex> requested_;
   bool is_refunded_ = false;
   RateLimiter<kHintedRequestRate> hint_budget_;

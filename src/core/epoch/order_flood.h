@@ -6,9 +6,12 @@
 // in parallel instead of adding 30 ms to every hop. The head is public, and nothing else is done
 // with it until it is verified. Likewise, the last chunk is relayed before it is stored, because
 // storing it hashes every revoked id.
+//
+// In a stream, relays wait for whole groups of chunks, because small bursts carry far less.
 #pragma once
 
 #include "core/epoch/order_receiver.h"
+#include "core/epoch/order_stream.h"
 #include "core/epoch/wake_wave.h"
 
 namespace fieldmesh {
@@ -16,16 +19,18 @@ namespace fieldmesh {
 class OrderFlood final : public FrameSource {
  public:
   OrderFlood(Environment& environment, Links& links, const RevocationLog& revocations,
-             const OrderReceiver& receiver, const WakeWave& wave)
+             const OrderReceiver& receiver, OrderStream& stream, const WakeWave& wave)
       : environment_(environment),
         links_(links),
         revocations_(revocations),
         receiver_(receiver),
+        stream_(stream),
         wave_(wave) {}
 
   /// `sender`, which is null if it has no session, has broadcast the chunk. That is
   /// unauthenticated, and only saves frames.
   void record_sender(const Neighbor* sender, const ExpectedChunk& position);
+  void record_advert(const Neighbor& sender, const OrderChunkMessage& advert);
   /// The node has gained a verified chunk of `order_id`, or all of them.
   void relay_order(const OrderId& order_id);
   /// The bytes of `head` and of `last_chunk` must stay valid until drop_held_chunk().
@@ -67,6 +72,10 @@ class OrderFlood final : public FrameSource {
   bool is_last_chunk_held(const ExpectedChunk& position) const {
     return last_chunk_ && last_chunk_->position == position;
   }
+  /// Orders the chunks of the log. An unknown order follows all others.
+  std::uint32_t get_rank(const ExpectedChunk& position) const;
+  /// True if the chunk is streamed, and later chunks of its burst have not arrived.
+  bool is_group_incomplete(const ExpectedChunk& position) const;
   void schedule_burst();
   Burst build_burst();
 
@@ -75,11 +84,18 @@ class OrderFlood final : public FrameSource {
   Links& links_;
   const RevocationLog& revocations_;
   const OrderReceiver& receiver_;
+  OrderStream& stream_;
   const WakeWave& wave_;
   /// The next chunk to relay, and its value once the burst that the radio holds has been sent.
   ExpectedChunk cursor_;
   ExpectedChunk burst_end_;
   std::uint8_t sending_count_ = 0;  // The frames of that burst.
+  /// The chunks from `cursor_` on belong to a stream, which may have ended for this node.
+  bool is_streamed_ = false;
+  /// Each neighbour has relayed or advertised the chunks of a stream below this rank.
+  PerNeighbor<std::uint32_t> passed_ranks_{};
+  /// As `passed_ranks_`, for the chunks of which kRedundancyConstant copies were overheard.
+  std::uint32_t saturated_rank_ = 0;
   /// The receivers of the last burst have relayed and verified it by this instant.
   Instant paused_until_{};
   std::optional<OrderChunkMessage> unverified_head_;

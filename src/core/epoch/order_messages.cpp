@@ -15,6 +15,8 @@ static_assert(2 * sizeof(OrderId) + 2 + OrderFilter::Bits::capacity() <= kMaxLin
 /// 1 false positive in 270, until the filter reaches its largest size at 46 orders.
 constexpr std::size_t kFilterBytesPerOrder = 4;
 constexpr std::size_t kMinFilterBytes = 16;
+/// It shares a byte with the unverified hop count.
+constexpr std::uint8_t kStreamedFlag = 0x80;
 
 void write_position(Writer<kMaxLinkPayloadBytes>& writer, const ExpectedChunk& position) {
   writer.write_bytes(position.order_id).write_u8(static_cast<std::uint8_t>(position.chunk_index));
@@ -55,7 +57,9 @@ LinkPayload encode_order_chunk_message(const OrderChunkMessage& message) {
   Writer writer(payload);
   writer.write_u24(to_underlying(message.sender_epoch));
   write_position(writer, message.position);
-  writer.write_u8(message.unverified_hop_count).write_bytes(message.chunk);
+  const auto hop_count = std::min<std::uint8_t>(message.unverified_hop_count, kStreamedFlag - 1);
+  writer.write_u8(message.is_streamed ? hop_count | kStreamedFlag : hop_count)
+      .write_bytes(message.chunk);
   return payload;
 }
 
@@ -79,7 +83,9 @@ LinkPayload encode_order_request(const OrderRequest& request) {
 std::optional<OrderChunkMessage> parse_order_chunk_message(ByteView payload) {
   Reader reader(payload);
   OrderChunkMessage message{Epoch{reader.read_u24()}, read_position(reader)};
-  message.unverified_hop_count = reader.read_u8();
+  const std::uint8_t flags = reader.read_u8();
+  message.unverified_hop_count = flags % kStreamedFlag;
+  message.is_streamed = flags >= kStreamedFlag;
   message.chunk = reader.read_remaining();
   if (!reader.is_valid() || message.chunk.size() > kMaxOrderChunkBytes) return std::nullopt;
   return message;

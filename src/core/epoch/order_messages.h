@@ -9,12 +9,16 @@ namespace fieldmesh {
 
 /// The payload of kOrderChunk, and the body of kOrderBroadcast.
 struct OrderChunkMessage {
-  /// Counts this order if the chunk is its last. It only selects the receiver's key timeout.
+  /// Counts this order if the chunk is its last, and in a stream all that follow. It only selects
+  /// timeouts and sources.
   Epoch sender_epoch{};
   ExpectedChunk position;
+  /// Empty in an advert, which shows the next chunk that its sender expects (order_stream.h).
   ByteView chunk;
   /// The consecutive relays, up to the sender, that had not verified this head.
   std::uint8_t unverified_hop_count = 0;
+  /// The chunk belongs to a stream.
+  bool is_streamed = false;
 };
 
 /// A Bloom filter of order ids. Another salt gives other false positives.

@@ -1,10 +1,14 @@
 #include "core/epoch/order_receiver.h"
 
+#include <utility>
+
 namespace fieldmesh {
 namespace {
 
 /// A partial order that has not grown for this many reply timeouts has stalled.
 constexpr int kStallReplyTimeouts = 12;
+/// Bounds the time for which a thief that supplies a long order slowly can keep out another.
+constexpr Duration kMaxProtectionTime = 10s;
 /// Ends a backlog whose sender has claimed an epoch that it does not have.
 constexpr Duration kBacklogTimeout = 30s;
 
@@ -37,6 +41,7 @@ std::optional<OrderHead> OrderReceiver::admit_head(const OrderChunkMessage& mess
   }
   // The thief of a cancelled duty key can broadcast, but has no session.
   if (source == nullptr && revocations_.get_duty_log().is_late_order(*head)) return std::nullopt;
+  if (message.is_streamed && is_partial_order_protected()) return std::nullopt;
   const bool is_useful = head->chunk_count == 1 ? revocations_.proves_new_state(*head)
                                                 : may_start_partial_order(*head, source != nullptr);
   if (!is_useful) return std::nullopt;
@@ -78,6 +83,7 @@ std::optional<OrderOutcome> OrderReceiver::merge_chunk(const OrderChunkMessage& 
     partial_.stalls_at = stalls_at;
   } else {
     displaceable_until_ = stalls_at;
+    may_repeat_head_ = true;
   }
   return *result;
 }
@@ -97,6 +103,14 @@ bool OrderReceiver::is_partial_order_growing() const {
   return revocations_.get_expected_chunk() && environment_.get_time() < partial_.stalls_at;
 }
 
+bool OrderReceiver::is_partial_order_protected() const {
+  const Instant now = environment_.get_time();
+  // It ends well before the order stalls, so restarts of that order cannot prolong it.
+  return is_partial_order_growing() && partial_.proves_new_state && !partial_.fits_in_burst &&
+         now < partial_.started_at + kMaxProtectionTime &&
+         now < partial_.stalls_at - kStallReplyTimeouts / 2 * environment_.get_reply_timeout();
+}
+
 bool OrderReceiver::may_start_partial_order(const OrderHead& head, bool is_requested) const {
   // The new ids may be in later chunks, so a head that shows none gets one chance.
   if (!is_requested &&
@@ -111,11 +125,12 @@ bool OrderReceiver::may_start_partial_order(const OrderHead& head, bool is_reque
 }
 
 void OrderReceiver::start_partial_order(const OrderHead& head) {
-  partial_ = {.token_index = head.get_token_index(),
+  partial_ = {.started_at = environment_.get_time(),
+              .token_index = head.get_token_index(),
               .proves_new_state = revocations_.proves_new_state(head),
-              .is_first_arrival = !has_seen_head(head.id),
+              .is_first_arrival = !has_seen_head(head.id) || std::exchange(may_repeat_head_, false),
               .fits_in_burst = head.chunk_count <= kMaxBurstFrameCount};
-  if (partial_.is_first_arrival) seen_heads_.push_back_evicting(get_id_prefix(head.id));
+  if (!has_seen_head(head.id)) seen_heads_.push_back_evicting(get_id_prefix(head.id));
 }
 
 bool OrderReceiver::has_seen_head(const OrderId& id) const {

@@ -53,6 +53,7 @@ class OrderReceiver {
 
  private:
   struct PartialOrder {
+    Instant started_at{};
     Instant stalls_at{};
     std::uint16_t token_index = 0;
     bool proves_new_state = false;
@@ -75,6 +76,8 @@ class OrderReceiver {
   };
 
   bool is_partial_order_growing() const;
+  /// True if a streamed head must wait, because it would discard a long order that soon completes.
+  bool is_partial_order_protected() const;
   bool may_start_partial_order(const OrderHead& head, bool is_requested) const;
   void start_partial_order(const OrderHead& head);
   bool has_seen_head(const OrderId& id) const;
@@ -89,6 +92,8 @@ class OrderReceiver {
   /// After each applied order, one requested head may displace a short partial order until then.
   /// Otherwise one lost chunk would make a node that lacks many orders refuse whole answers.
   Instant displaceable_until_{};
+  /// After each applied order, one head that it may have displaced counts as a first arrival.
+  bool may_repeat_head_ = false;
   Backlog backlog_;
   /// Several neighbours relay the same forgery before they have checked it.
   StaticVector<ChunkHash, 4> recent_forgeries_;

@@ -5,6 +5,7 @@ namespace fieldmesh {
 void OrderServer::handle_request(const AuthenticatedFrame& frame) {
   const auto request = parse_order_request(frame.payload);
   if (!request) return environment_.count_drop(DropReason::kMalformed);
+  stream_.record_neighbor(frame.sender);
   if (PendingRequest* replaced = find_request(frame.sender)) pending_.erase(replaced);
   pending_.push_back_evicting({frame.sender.index, *request});
   // The requester has an order that covers some of this log, or cannot store what it gets. In
@@ -43,13 +44,18 @@ void OrderServer::transmit_next(Instant now) {
     if (!answered_.is_retry) links_.duty_cycle.record_exchange(requester);
     links_.duty_cycle.stay_awake_for_exchange();
   }
-  if (!frames.full()) frames.push_back(reconciler_.seal_status(requester, false));
+  const bool ends_with_advert = stream_.is_active() && answered_.request.cursor == OrderId{} &&
+                                (!frames.empty() || !links_.keys.has_key());
+  if (!frames.full())
+    frames.push_back(ends_with_advert ? stream_.seal_advert(requester)
+                                      : reconciler_.seal_status(requester, false));
   links_.transmitter.send_unicast(requester, frames);
 }
 
 void OrderServer::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
-  // The requester would count a lost answer as a wasted request, and back off.
-  if (neighbor != nullptr && result.status != TransmitStatus::kSent &&
+  // The requester would count a lost answer as a wasted request, and back off. In a stream it has
+  // usually got the chunks from another neighbour by then.
+  if (neighbor != nullptr && !stream_.is_active() && result.status != TransmitStatus::kSent &&
       find_request(*neighbor) == nullptr && !pending_.full()) {
     answered_.is_retry = true;
     pending_.push_back(answered_);
@@ -59,20 +65,27 @@ void OrderServer::handle_transmit_result(Neighbor* neighbor, const TransmitResul
 bool OrderServer::add_missing_chunks(Neighbor& requester, const OrderRequest& request,
                                      Burst& frames) {
   const RevocationLog& revocations = key_manager_.get_revocations();
-  const std::size_t max_chunk_count = Burst::capacity() - (request.cursor != OrderId{} ? 1 : 0);
+  const bool is_streamed = stream_.is_active();
+  std::size_t max_chunk_count =
+      Burst::capacity() - (is_streamed || request.cursor != OrderId{} ? 1 : 0);
   bool is_intact = true;
   const auto add_order = [&](std::size_t order_index, ExpectedChunk position) {
     const std::size_t first_index = position.chunk_index;
     for (; frames.size() < max_chunk_count; ++position.chunk_index) {
-      const auto chunk = revocations.read_chunk(order_index, position.chunk_index);
+      auto chunk = revocations.read_chunk(order_index, position.chunk_index);
+      if (!stream_.get_held_chunk().empty() && position == revocations.get_expected_chunk())
+        chunk.emplace(stream_.get_held_chunk());
       if (!chunk) {
+        // A further chunk would force the requester to merge a long order before it relays it.
+        if (is_streamed && position.chunk_index > kMaxBurstFrameCount) max_chunk_count = 0;
         is_intact &=
             position.chunk_index > first_index || order_index == revocations.get_order_count();
         return;
       }
-      frames.push_back(links_.cipher.seal_frame(
-          requester, FrameType::kOrderChunk,
-          encode_order_chunk_message({revocations.get_state().epoch, position, *chunk})));
+      frames.push_back(
+          links_.cipher.seal_frame(requester, FrameType::kOrderChunk,
+                                   encode_order_chunk_message({stream_.get_target_epoch(), position,
+                                                               *chunk, 0, is_streamed})));
     }
   };
   const ExpectedChunk partial = request.position.value_or(ExpectedChunk{});

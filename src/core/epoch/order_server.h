@@ -1,6 +1,7 @@
 // Answers each request with one burst: the chunks that the requester lacks, newest order first, and
 // after the last of them a status, which carries the key. The requester's state may cover orders
 // that it has never stored, so it passes a cursor over them, and then every burst has a status.
+// In a stream, an advert takes the place of that status until the node has a key.
 #pragma once
 
 #include "core/epoch/order_receiver.h"
@@ -11,11 +12,13 @@ namespace fieldmesh {
 class OrderServer final : public FrameSource {
  public:
   OrderServer(Environment& environment, Links& links, KeyManager& key_manager,
-              const OrderReceiver& receiver, Reconciler& reconciler, OrderFetcher& fetcher)
+              const OrderReceiver& receiver, OrderStream& stream, Reconciler& reconciler,
+              OrderFetcher& fetcher)
       : environment_(environment),
         links_(links),
         key_manager_(key_manager),
         receiver_(receiver),
+        stream_(stream),
         reconciler_(reconciler),
         fetcher_(fetcher) {}
 
@@ -43,6 +46,7 @@ class OrderServer final : public FrameSource {
   Links& links_;
   KeyManager& key_manager_;
   const OrderReceiver& receiver_;
+  OrderStream& stream_;
   Reconciler& reconciler_;
   OrderFetcher& fetcher_;
   StaticVector<PendingRequest, 4> pending_;  // Oldest first, and one for each requester.

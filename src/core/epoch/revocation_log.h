@@ -143,6 +143,10 @@ class RevocationLog {
   /// none: the order then has to be added again from its head.
   [[nodiscard]] Result add_chunk(ByteView chunk);
   std::optional<ExpectedChunk> get_expected_chunk() const;
+  /// The epoch with the ids that the partly received order has added so far.
+  Epoch get_partial_epoch() const {
+    return partial_order_ ? partial_order_->unstored.floor.epoch : state_.epoch;
+  }
   bool is_expecting_last_chunk() const;
   /// True if `chunk` completes the order that is partly written. It stores nothing.
   bool is_genuine_last_chunk(ByteView chunk) const;

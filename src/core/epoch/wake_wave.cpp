@@ -46,11 +46,16 @@ bool WakeWave::try_join_wave(const OrderToken& wake_token, Role role) {
   if (!tokens_.try_use_wake_token(wake_token)) return false;
   const Instant now = environment_.get_time();
   role_ = role;
-  key_expected_until_ = now + kKeyWaitReplyTimeouts * environment_.get_reply_timeout();
-  links_.duty_cycle.defer_beacons(now + get_front_timeout());
+  await_key(kKeyWaitReplyTimeouts * environment_.get_reply_timeout());
   if (now >= neighbors_awake_until_) request_strobe(wake_token, role);
   stay_awake(now);
   return true;
+}
+
+void WakeWave::await_key(Duration duration) {
+  const Instant now = environment_.get_time();
+  key_expected_until_ = now + duration;
+  links_.duty_cycle.defer_beacons(now + get_front_timeout());
 }
 
 Duration WakeWave::get_awake_time() const { return 5 * environment_.get_reply_timeout(); }

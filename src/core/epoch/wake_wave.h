@@ -30,6 +30,8 @@ class WakeWave final : public FrameSource {
   /// The node has gained a chunk, which it will broadcast. It stays awake, and wakes its
   /// neighbours unless they are awake for the same reason.
   void record_progress();
+  /// Keeps the node awake for up to `duration`, until it has the key, and postpones its beacons.
+  void await_key(Duration duration);
   /// Prolongs a wave, but starts none: an insider can cause adoptions.
   void handle_key_adoption(bool is_awaiting_final_key);
   /// Wakes the neighbours for a head that is not verified yet, within the budget.

@@ -35,16 +35,17 @@ bool is_awaiting_lost_order(const Evidence& evidence, const Phase& phase, NodeIn
 }
 
 /// A node's timer runs while it is connected to a holder of the order, and a restart resets it.
-void check_order_adoption(const Evidence& evidence, const Step& step, ViolationList& violations) {
+void check_order_adoption(const Evidence& evidence, const SignedOrder& order,
+                          ScenarioTime signed_at, ViolationList& violations) {
   std::vector<ScenarioTime> timer_starts(evidence.field.get_node_count(), kMaxTime);
-  for (const Phase& phase : evidence.truth.get_phases_from(step.time)) {
-    const std::vector<ScenarioTime> hold_times = evidence.find_hold_times(phase, step.order);
+  for (const Phase& phase : evidence.truth.get_phases_from(signed_at)) {
+    const std::vector<ScenarioTime> hold_times = evidence.find_hold_times(phase, order);
     for (NodeIndex node = 0; node < timer_starts.size(); ++node) {
       const ScenarioTime hold_time =
           phase.is_active(node) ? hold_times[phase.components[node]] : kMaxTime;
       ScenarioTime& start = timer_starts[node];
       if (start == kMaxTime || hold_time > phase.start || phase.restarts_node(node)) {
-        start = std::max(hold_time, step.time);
+        start = std::max(hold_time, signed_at);
       }
       if (start == kMaxTime) continue;
       const ScenarioTime deadline = start + kAdoptionLimit;
@@ -57,12 +58,12 @@ void check_order_adoption(const Evidence& evidence, const Step& step, ViolationL
       }
       if (deadline >= phase.end) continue;
       const KeyEntry& entry = evidence.keys.get_entry(node, deadline);
-      if (evidence.keys.has_key_for_order(entry, step.order)) continue;
+      if (evidence.keys.has_key_for_order(entry, order)) continue;
       violations.add_violation(
           "adoption_deadline", deadline, evidence.field.get_id(node),
           "is at epoch {} with no key for the order signed at {:.3f} s, although it has been "
           "connected to a holder since {:.3f} s",
-          entry.epoch, to_seconds(step.time), to_seconds(start));
+          entry.epoch, to_seconds(signed_at), to_seconds(start));
     }
   }
 }
@@ -110,7 +111,12 @@ ScenarioTime get_last_step_time(const ScenarioRun& run) {
 
 void check_adoption_deadline(const Evidence& evidence, ViolationList& violations) {
   for (const Step& step : evidence.run.get_steps()) {
-    if (step.has_order()) check_order_adoption(evidence, step, violations);
+    if (step.has_order()) check_order_adoption(evidence, step.order, step.time, violations);
+  }
+  // A node that loses its disk must fetch the history, whose ids count as rotations.
+  if (const std::uint32_t epoch = evidence.run.get_past_revocations().get_epoch(); epoch != 0) {
+    check_order_adoption(evidence, {.rotation_count = epoch},
+                         evidence.run.get_scenario().get_start_time(), violations);
   }
 }
 

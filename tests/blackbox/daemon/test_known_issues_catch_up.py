@@ -1,38 +1,13 @@
 """Issues of a long catch-up. Each test states the behaviour that the system lacks."""
 
-import json
-
 from daemon.test_known_issues_routing import check_violations, run_simulation, write_scenario
+from daemon.test_long_catch_up import format_line_with_empty_disks
 from support.known_issues import mark_known_issue
 
-NODE_COUNT = 250
-SPACING_M = 80
 
-
-def format_line_with_empty_disks() -> str:
-    """Only nodes 1 and 2 hold a full order log when the partition heals."""
-    nodes: list[list[object]] = [[1, "pump", 0, 0]]
-    nodes += [[index + 1, "controller", index * SPACING_M, 0] for index in range(1, NODE_COUNT)]
-    return f"""
-warmup_s = 10
-duration_s = 20
-drain_s = 60
-radio = {{ profile = "oqpsk-250k", loss = 0.05 }}
-traffic = {{ reading_interval_s = 0, commands_per_s = 0 }}
-history = {{ revoked_count = 65536 }}
-field.nodes = {json.dumps(nodes)}
-event = [
-  {{ at_s = 0, action = "partition", nodes = [1, 2] }},
-  {{ at_s = 0, action = "restart", nodes = {list(range(3, NODE_COUNT + 1))}, disk = "empty" }},
-  {{ at_s = 2, action = "rotate", via = [1] }},
-  {{ at_s = 15, action = "heal" }},
-]
-"""
-
-
-@mark_known_issue("a full order log crosses each hop in requested bursts, one order at a time")
-def test_line_without_a_full_order_log_adopts_in_time(bin_directory, tmp_path):
-    path = write_scenario(tmp_path, format_line_with_empty_disks())
-    for seed in range(1, 7):
+@mark_known_issue("a stream takes at least 0.15 s for each hop, and longer on a weak link")
+def test_chain_of_weak_links_without_a_full_order_log_adopts_in_time(bin_directory, tmp_path):
+    path = write_scenario(tmp_path, format_line_with_empty_disks(node_count=250, spacing_m=150))
+    for seed in range(1, 4):
         report = run_simulation(bin_directory, path, "--seed", seed)
         check_violations(report, "adoption_deadline", "key_agreement")

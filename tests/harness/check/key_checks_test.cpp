@@ -119,6 +119,18 @@ TEST(AdoptionDeadline, RestartsAtAHealResumeOrRestart) {
   }
 }
 
+TEST(AdoptionDeadline, CoversTheHistoryThatAnEmptyDiskLacks) {
+  const auto list_failed_checks = [](double adoption_s) {
+    ScriptedRun run(make_line_scenario(format_event(10, "restart", "nodes = [4]\ndisk = 'empty'") +
+                                       "[history]\nrevoked_count = 7\n"));
+    run.adopt_key(0, {1, 2, 3, 4, 5}, 7);
+    run.adopt_key(adoption_s, {4}, 7);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(69), IsEmpty());
+  EXPECT_THAT(list_failed_checks(71), ElementsAre("adoption_deadline"));
+}
+
 TEST(AdoptionDeadline, IsNotExtendedByAFaultElsewhere) {
   ScriptedRun run = start_revocation(format_event(50, "kill", "nodes = [1]"));
   run.adopt_key(71, {4}, 1, {5});
