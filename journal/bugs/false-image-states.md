@@ -13,3 +13,6 @@
 **Cost.** A daemon hashes up to 500 kB at its start and for each `stage`.
 
 **Tests.** `AnotherImageWithTheRunningSerialIsNotRunning`, `FirmwareProgressTest`, `test_installer_faults.py`, `test_standby_firmware.py`.
+
+**Still open.** Two images with one serial that are staged at different nodes have equal reports until the higher revision has spread (`DISABLED_ReportOfAnotherImageWithTheSameSerialDiffers`).
+The fix is the whole revision in the report, the pump's database and the summaries. It was not built. The default serial never repeats on one machine.

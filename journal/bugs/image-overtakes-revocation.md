@@ -20,3 +20,6 @@ what it already held. An unnoticed rollback also rolls back the image, to a time
 **Cost.** An update that crosses a protocol version waits 60 s at the first node behind that boundary.
 
 **Test.** `UpdateServingTest` and `UpdateHealTest`.
+
+**Still open.** `DISABLED_RelayWithoutTheOrderPassesNoImageToTheThief` shows the remainder. Two designs were considered, and neither was built. A revocation count after the frozen status changes the frozen
+frames, and a relay of 0.4.0 would ignore it. Withholding the image until a link with its source forms stops every update at a relay that no activation selects.

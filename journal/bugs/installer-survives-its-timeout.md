@@ -10,6 +10,8 @@
 
 **Cost.** None.
 
-**Left.** A child that moves to a further group survives, and so does such a program if its supervisor is killed.
+**Second fix.** A child that had moved to a further group or session still survived. The supervisor is now a child subreaper, and at the timeout kills its children in `/proc` until it has none.
 
-**Test.** `test_hung_installer_is_killed_with_its_children[process_group_leader]`.
+**Left.** Such a child survives if its supervisor alone is killed with SIGKILL, or if it runs as another user.
+
+**Test.** `test_hung_installer_is_killed_with_its_children`.

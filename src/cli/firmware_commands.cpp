@@ -11,6 +11,10 @@ namespace {
 
 using client::Json;
 
+constexpr std::string_view kWithheldUpdateText =
+    "but withholds it while it may lack a revocation; see `fieldmesh status`.\n"
+    "To spread it now, stage it at another node. To stop an earlier image, stage a cancellation.";
+
 struct StageOptions {
   ConnectionOptions connection;
   std::string update_file;
@@ -38,12 +42,27 @@ Result<> run_stage(const StageOptions& options, Output& output) {
   for (const Json& request : client::build_stage_requests(update)) {
     FIELDMESH_TRY_ASSIGN(const Json result, call_firmware_method(connection, request));
     if (result.at("next_chunk") != update.manifest.get_chunk_count()) continue;
-    output.print_result({{"node", greeting.node}, {"serial", update.manifest.serial}},
-                        fmt::format("Node {} has verified and stored {}, which now spreads.",
-                                    greeting.node, describe_signed_update(update.manifest)));
+    const bool is_withheld = result.value("withheld", false);
+    output.print_result(
+        {{"node", greeting.node}, {"serial", update.manifest.serial}, {"withheld", is_withheld}},
+        fmt::format("Node {} has verified and stored {}, {}", greeting.node,
+                    describe_signed_update(update.manifest),
+                    is_withheld ? kWithheldUpdateText : "which now spreads."));
     return {};
   }
   return make_failure("the node has lost a part of {}; stage it again", options.update_file);
+}
+
+std::string describe_activation_scope(const Json& scope, const Json& image) {
+  const auto serial = scope.at("image_serial").get<std::uint32_t>();
+  const bool is_superseded = !image.is_null() && image.at("serial") > serial;
+  return fmt::format(
+      "\nSelects     {}, for the {}image with serial {}",
+      scope.at("all") == true
+          ? "the whole farm"
+          : fmt::format("{} device(s) and the controllers of {} pump(s)",
+                        scope.at("device_count").get<int>(), scope.at("pump_count").get<int>()),
+      is_superseded ? "superseded " : "", serial);
 }
 
 std::string describe_node_firmware(const Json& status) {
@@ -57,8 +76,11 @@ std::string describe_node_firmware(const Json& status) {
                         image.at("version").get<std::string>(),
                         image.at("board").get<std::string>(), describe_part(image));
   }
-  if (const Json& activation = status.at("activation"); !activation.is_null())
+  if (const Json& activation = status.at("activation"); !activation.is_null()) {
     text += fmt::format("\nActivation  {}", describe_part(activation));
+    if (activation.contains("scope"))
+      text += describe_activation_scope(activation.at("scope"), status.at("image"));
+  }
   return text;
 }
 

@@ -1,5 +1,6 @@
 // fieldmesh firmware sign, activate and cancel.
 
+#include <iostream>
 #include <thread>
 
 #include "cli/authority_options.h"
@@ -7,7 +8,7 @@
 #include "cli/order_report.h"
 #include "client/valve_client.h"
 #include "core/update/activation.h"
-#include "core/update/update_slot.h"
+#include "core/update/program_store.h"
 
 namespace fieldmesh {
 namespace {
@@ -81,6 +82,14 @@ Result<> run_sign_image(const SignImageOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(const std::string image,
                        read_file(options.image_file, get_max_content_bytes(UpdateKind::kImage)));
   if (image.empty()) return make_input_error("{} is empty", options.image_file);
+  if (is_update_file(image))
+    return make_input_error("{} is already signed; give the raw image", options.image_file);
+  if (image.size() > kMaxCodeBytes && options.board != "fieldmeshd") {
+    std::cerr << fmt::format(
+        "Note: the image has {} bytes, and a controller's bootloader refuses more than {}. Only a "
+        "daemon can install it.\n",
+        image.size(), kMaxCodeBytes);
+  }
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   return write_signed_update(options, store, manifest, {image.begin(), image.end()},
                              fmt::format("version {} for board {} ({} bytes)", options.version,
@@ -106,6 +115,35 @@ void append_ranges(ActivationRange::Type type, const NodeIdSet& ids,
   }
 }
 
+/// A controller knows only the pump of its identity. So this adds the revoked pumps that those of
+/// `pump_ids` have replaced, and to `ids` the controllers that are moved singly to any of them. A
+/// temporary assignment of a whole pump adds nothing.
+void add_moved_controllers(const AuthorityState& state, const SiteRegistry& registry,
+                           NodeIdSet& pump_ids, NodeIdSet& ids) {
+  const AssignmentMap& table = state.ledger.get_assignments().table;
+  const NodeIdSet& revoked_ids = state.ledger.get_revoked_ids();
+  const auto find_successor = [&](NodeId id) {
+    const auto entry = table.find(id);
+    return entry != table.end() && revoked_ids.contains(id) ? std::optional{entry->second}
+                                                            : std::nullopt;
+  };
+  for (const auto& [id, target_id] : table) {
+    const Site* site = registry.find_site(id);
+    const bool is_pump = site != nullptr && site->role == Role::kPump;
+    if (is_pump == revoked_ids.contains(id) &&
+        pump_ids.contains(follow_assignments(kNoNode, target_id, find_successor)))
+      (is_pump ? pump_ids : ids).insert(id);
+  }
+}
+
+Result<NodeId> resolve_unrevoked_device(const AuthorityState& state, const SiteRegistry& registry,
+                                        const std::string& text) {
+  FIELDMESH_TRY_ASSIGN(const NodeId id, resolve_current_device(state, registry, {text}));
+  if (!state.ledger.get_revoked_ids().contains(id)) return id;
+  return make_input_error(
+      "device {} is revoked, and gets no update; name the device that has replaced it", id);
+}
+
 struct ActivationScope {
   std::vector<ActivationRange> ranges;
   std::string description;
@@ -119,7 +157,7 @@ Result<ActivationScope> resolve_scope(const ActivateOptions& options, const Auth
   NodeIdSet ids;
   NodeIdSet pump_ids;
   for (const std::string& text : options.devices) {
-    FIELDMESH_TRY_ASSIGN(const NodeId id, resolve_current_device(state, registry, {text}));
+    FIELDMESH_TRY_ASSIGN(const NodeId id, resolve_unrevoked_device(state, registry, text));
     ids.insert(id);
   }
   for (const std::string& block : options.blocks) {
@@ -132,7 +170,7 @@ Result<ActivationScope> resolve_scope(const ActivateOptions& options, const Auth
     for (const Site* site : sites) ids.insert(site->id);
   }
   for (const std::string& text : options.pumps) {
-    FIELDMESH_TRY_ASSIGN(const NodeId id, resolve_current_device(state, registry, {text}));
+    FIELDMESH_TRY_ASSIGN(const NodeId id, resolve_unrevoked_device(state, registry, text));
     if (registry.find_site(id)->role != Role::kPump)
       return make_input_error("--pump is {}, which is not a pump", text);
     pump_ids.insert(id);
@@ -141,6 +179,7 @@ Result<ActivationScope> resolve_scope(const ActivateOptions& options, const Auth
     return make_input_error("no node is selected; give --device, --block, --pump or --all");
   ActivationScope scope{.description = fmt::format("{} device(s) and the controllers of {} pump(s)",
                                                    ids.size(), pump_ids.size())};
+  add_moved_controllers(state, registry, pump_ids, ids);
   append_ranges(Type::kNodes, ids, scope.ranges);
   append_ranges(Type::kControllersOfPumps, pump_ids, scope.ranges);
   return scope;
@@ -161,7 +200,8 @@ Result<> run_activate_image(const ActivateOptions& options, Output& output) {
       get_max_content_bytes(UpdateKind::kActivation) / kActivationEntryBytes - 1;
   if (scope.ranges.size() > kMaxRangeCount) {
     return make_input_error(
-        "the selection has {} ranges of ids, and the limit is {}; use --pump or --all",
+        "the selection has {} ranges of ids, and the limit is {}; select fewer devices, or use "
+        "--all",
         scope.ranges.size(), kMaxRangeCount);
   }
   const auto revision = encode_integer<kActivationEntryBytes>(to_underlying(image.get_revision()));

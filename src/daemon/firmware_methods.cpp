@@ -1,11 +1,33 @@
 #include "daemon/firmware_methods.h"
 
 #include "client/firmware_progress.h"
+#include "core/update/activation.h"
 #include "core/wire/codec.h"
 #include "host/signed_update.h"
 
 namespace fieldmesh::daemon {
 namespace {
+
+/// Adds the serial of the image that a whole activation names, and the size of its selection.
+void describe_activation(const UpdateSlot& slot, Json& json) {
+  std::uint32_t image_serial = 0;
+  std::map<ActivationRange::Type, std::uint64_t> id_counts;
+  for (std::size_t index = 0; index < slot.get_stored_chunk_count(); ++index) {
+    const auto chunk = slot.read_chunk(index);
+    if (!chunk) return;
+    Reader reader(get_content(*chunk));
+    if (index == 0) image_serial = get_serial(Revision{reader.read_u64()});
+    while (reader.get_remaining_size() != 0) {
+      const ActivationRange range = read_activation_range(reader);
+      id_counts[range.type] += to_underlying(range.last_id) + 1 - to_underlying(range.first_id);
+    }
+  }
+  const std::uint64_t device_count = id_counts[ActivationRange::Type::kNodes];
+  json["scope"] = {{"image_serial", image_serial},
+                   {"all", device_count >= kMaxNodeId},
+                   {"device_count", device_count},
+                   {"pump_count", id_counts[ActivationRange::Type::kControllersOfPumps]}};
+}
 
 Json describe_update(const UpdateStore& store, UpdateKind kind) {
   const auto manifest = store.read_manifest(kind);
@@ -18,6 +40,8 @@ Json describe_update(const UpdateStore& store, UpdateKind kind) {
   if (manifest->kind == UpdateKind::kImage) {
     json["board"] = format_update_name(manifest->board);
     json["version"] = format_update_name(manifest->version);
+  } else if (!store.has_unstored_manifest(kind) && store.get_slot(kind).is_complete()) {
+    describe_activation(store.get_slot(kind), json);
   }
   return json;
 }
@@ -62,6 +86,25 @@ UpdateResult submit_new_manifest(Updater& updater, const UpdateManifest& manifes
   return updater.submit_manifest(manifest);
 }
 
+/// Such an activation would replace the one in force, and could start nothing.
+void reject_superseded_activation(NodeHost& host, const UpdateManifest& manifest, ByteView chunks) {
+  HostCrypto crypto;
+  if (manifest.kind != UpdateKind::kActivation || chunks.empty() ||
+      !verify_manifest(crypto, host.get_identity().root_key, manifest))
+    return;
+  const auto chunk = Reader(chunks).read_array<UpdateChunk>();
+  const Revision named{Reader(get_content(chunk)).read_u64()};
+  const UpdateStore& store = host.get_updater().get_store();
+  const Revision newest = store.get_progress()[UpdateKind::kImage].revision;
+  if (named >= newest) return;
+  throw RequestFailure(
+      client::kSuperseded,
+      fmt::format("the activation names the image with serial {}, but the node has {} with serial "
+                  "{}; activate a later image, or sign this one again",
+                  get_serial(named), store.has_cancellation() ? "a cancellation" : "another image",
+                  get_serial(newest)));
+}
+
 }  // namespace
 
 Json get_firmware_status(NodeHost& host, const Request& request) {
@@ -104,7 +147,10 @@ Json stage_firmware(NodeHost& host, Request& request) {
   const UpdateStore& store = updater.get_store();
   const auto get_slot = [&]() -> const UpdateSlot& { return store.get_slot(manifest->kind); };
   // The reply confirms the chunks that the slot already has.
-  if (first_index == 0) updater.verify_slots();
+  if (first_index == 0) {
+    updater.verify_slots();
+    reject_superseded_activation(host, *manifest, chunks);
+  }
   const auto stored = store.read_manifest(manifest->kind);
   UpdateResult result;
   if (!stored || encode_manifest(*stored) != encode_manifest(*manifest) ||
@@ -120,7 +166,8 @@ Json stage_firmware(NodeHost& host, Request& request) {
   if (first_index == 0) host.run_timers();  // Writes a WithheldUpdateMarker before the reply.
   host.schedule_poll();
   throw_on_update_error(host, result, *manifest);
-  return {{"next_chunk", get_slot().get_stored_chunk_count()}};
+  return {{"next_chunk", get_slot().get_stored_chunk_count()},
+          {"withheld", updater.is_withholding_parts() && manifest->content_bytes != 0}};
 }
 
 }  // namespace fieldmesh::daemon

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <ctime>
 
 #include "host/file.h"
 #include "host/signed_update.h"
@@ -17,12 +18,27 @@ using Outcome = InstallerRecord::Outcome;
 constexpr auto kInstallerPollInterval = 100ms;
 constexpr auto kInstallerRetryInterval = 10s;
 /// An image may itself be what ends each run, as by a reboot.
-constexpr std::uint32_t kMaxInstallerStartCount = 3;
+constexpr int kMaxStoppedRunCount = 3;
+/// Includes the runs that have ended with their supervisor, as in a power cut.
+constexpr int kMaxInstallerStartCount = 32;
 constexpr UpdateName kDaemonVersion = to_update_name(FIELDMESH_VERSION);
 
 /// A shutdown or a lack of memory sends these.
 bool is_stop_signal(int number) {
   return number == SIGTERM || number == SIGKILL || number == SIGINT || number == SIGHUP;
+}
+
+/// Includes the run of `record`.
+std::uint16_t count_stopped_runs(const InstallerRecord& record) {
+  const bool is_stopped = record.outcome == Outcome::kSignalled;
+  return static_cast<std::uint16_t>(record.earlier_stop_count + (is_stopped ? 1 : 0));
+}
+
+std::int64_t get_release_serial() {
+  std::tm fields{};
+  if (::strptime(FIELDMESH_RELEASE_DATE, "%d %b %Y %T %z", &fields) == nullptr) return 0;
+  const auto offset_s = fields.tm_gmtoff;
+  return to_update_serial(std::chrono::system_clock::from_time_t(::timegm(&fields) - offset_s));
 }
 
 /// Returns nullopt if the run proves nothing about the image with `version`.
@@ -32,7 +48,9 @@ std::optional<Mark> judge_run(const InstallerRecord& record, const UpdateName& v
       (record.outcome == Outcome::kSignalled && !is_stop_signal(record.detail)))
     return Mark::kFailed;
   if (version == kDaemonVersion && version != record.daemon_version) return Mark::kInstalled;
-  if (record.start_count >= kMaxInstallerStartCount) return Mark::kFailed;
+  if (count_stopped_runs(record) >= kMaxStoppedRunCount ||
+      record.start_count >= kMaxInstallerStartCount)
+    return Mark::kFailed;
   return std::nullopt;
 }
 
@@ -67,6 +85,14 @@ std::optional<std::string> read_image(const UpdateSlot& slot, const UpdateManife
 
 }  // namespace
 
+bool is_older_than_daemon(const UpdateManifest& manifest) {
+  const std::string version = format_update_name(manifest.version);
+  const bool is_numeric = version.find_first_of("0123456789") == 0;
+  return manifest.board == to_update_name("fieldmeshd") && is_numeric &&
+         ::strverscmp(version.c_str(), FIELDMESH_VERSION) < 0 &&
+         manifest.serial < get_release_serial();
+}
+
 Installer::Installer(asio::io_context& io_context, std::filesystem::path image_path,
                      std::function<void()> on_timer)
     : image_path_(std::move(image_path)),
@@ -93,7 +119,7 @@ void Installer::run_step(Updater& updater, bool is_due) {
   if (!resolve_run(updater, record)) return pause_steps(storage_error_ ? 1s : 0s);
   if (has_run_ended) return pause_steps(kInstallerRetryInterval);
   if (!is_due) return;
-  const Result<> result = start_run(updater, record ? record->start_count : 0);
+  const Result<> result = start_run(updater, record.value_or(InstallerRecord{}));
   if (!result) storage_error_ = result.error().message;
   // The Updater may have new timers.
   pause_steps(result ? 0s : kInstallerRetryInterval);
@@ -105,6 +131,7 @@ bool Installer::resolve_run(Updater& updater, const std::optional<InstallerRecor
   const bool has_result = slot.has_mark(Mark::kInstalled) || slot.has_mark(Mark::kFailed);
   if (std::exchange(is_run_unresolved_, false)) {
     if (record && !has_result) log_outcome(*record);
+    if (record) updater.resume_installation();
     std::error_code ignored_error;
     std::filesystem::remove(image_path_, ignored_error);
   }
@@ -124,7 +151,7 @@ bool Installer::resolve_run(Updater& updater, const std::optional<InstallerRecor
   return false;
 }
 
-Result<> Installer::start_run(Updater& updater, std::uint32_t start_count) {
+Result<> Installer::start_run(Updater& updater, const InstallerRecord& previous) {
   const UpdateSlot& slot = updater.get_store().get_slot(UpdateKind::kImage);
   const auto manifest = slot.read_manifest();
   const auto image = manifest ? read_image(slot, *manifest) : std::nullopt;
@@ -138,7 +165,8 @@ Result<> Installer::start_run(Updater& updater, std::uint32_t start_count) {
   const std::string version = format_update_name(manifest->version);
   const InstallerRecord record{.revision = manifest->get_revision(),
                                .daemon_version = kDaemonVersion,
-                               .start_count = start_count};
+                               .start_count = previous.start_count,
+                               .earlier_stop_count = count_stopped_runs(previous)};
   FIELDMESH_TRY_ASSIGN(
       supervisor_id_,
       start_installer_run(record_path_, record,

@@ -12,6 +12,10 @@
 
 namespace fieldmesh::daemon {
 
+/// True if the image is an earlier version of this daemon that was signed before this version's
+/// release. Its signer cannot have meant it as a downgrade.
+bool is_older_than_daemon(const UpdateManifest& manifest);
+
 class Installer {
  public:
   /// `image_path` is where the program finds the image. `on_timer` must call run_step().
@@ -28,7 +32,7 @@ class Installer {
  private:
   /// Returns true if the image may be installed again.
   bool resolve_run(Updater& updater, const std::optional<InstallerRecord>& record);
-  Result<> start_run(Updater& updater, std::uint32_t start_count);
+  Result<> start_run(Updater& updater, const InstallerRecord& previous);
   void pause_steps(Duration duration);
 
   std::filesystem::path program_;

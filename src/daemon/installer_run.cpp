@@ -1,14 +1,17 @@
 #include "daemon/installer_run.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <charconv>
 #include <csignal>
 #include <cstring>
 
@@ -23,13 +26,54 @@ static_assert(std::has_unique_object_representations_v<InstallerRecord>);
 constexpr int kRecordDescriptor = STDERR_FILENO + 1;
 constexpr int kMaxRecordWriteAttemptCount = 60;
 
-// The next four functions run in the supervisor, which has all signals blocked. They allocate
+// The next functions run in the supervisor, which has all signals blocked. They allocate
 // nothing.
 
 /// Overwrites allocated blocks, which a full disk does not prevent.
 bool write_record(const InstallerRecord& record) {
   return ::pwrite(kRecordDescriptor, &record, sizeof(record), 0) == sizeof(record) &&
          ::fdatasync(kRecordDescriptor) == 0;
+}
+
+/// Returns 0 unless `text` starts with a number.
+pid_t parse_process_id(std::string_view text) {
+  pid_t process_id = 0;
+  std::from_chars(text.data(), text.data() + text.size(), process_id);
+  return process_id;
+}
+
+/// `name` is an entry of `proc_directory`. Returns 0 if the process has ended.
+pid_t read_parent_id(const FileDescriptor& proc_directory, const char* name) {
+  const FileDescriptor directory(::openat(proc_directory.get(), name, O_RDONLY | O_CLOEXEC));
+  const FileDescriptor file(::openat(directory.get(), "stat", O_RDONLY | O_CLOEXEC));
+  std::array<char, 256> buffer{};
+  const ssize_t size = ::read(file.get(), buffer.data(), buffer.size());
+  // The line starts with "ID (COMMAND) STATE PARENT_ID".
+  const std::string_view text(buffer.data(), std::max<ssize_t>(size, 0));
+  const std::size_t command_end = text.rfind(')');
+  return command_end == std::string_view::npos ? 0 : parse_process_id(text.substr(command_end + 4));
+}
+
+/// Kills and reaps the supervisor's children. Returns false if it could kill none. An unreaped
+/// child's id names no other process.
+bool kill_children() {
+  const FileDescriptor directory(::open("/proc", O_RDONLY | O_CLOEXEC));
+  alignas(dirent64) std::array<char, 4096> buffer{};
+  bool has_killed = false;
+  for (ssize_t size = 0;
+       (size = ::getdents64(directory.get(), buffer.data(), buffer.size())) > 0;) {
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(&buffer.at(offset));
+      offset += entry->d_reclen;
+      const pid_t process_id = parse_process_id(entry->d_name);
+      if (process_id <= 0 || read_parent_id(directory, entry->d_name) != ::getpid() ||
+          ::kill(process_id, SIGKILL) != 0)
+        continue;
+      ::waitpid(process_id, nullptr, 0);
+      has_killed = true;
+    }
+  }
+  return has_killed;
 }
 
 /// Returns an errno.
@@ -71,6 +115,8 @@ std::optional<int> wait_for_program(pid_t process_id, pid_t daemon_id,
   if (::setsid() < 0 || ::dup2(descriptor, kRecordDescriptor) < 0) ::_exit(1);
   ::fcntl(kRecordDescriptor, F_SETFD, FD_CLOEXEC);
   ::closefrom(kRecordDescriptor + 1);
+  // Each descendant whose parent ends becomes a child, whatever its process group and session.
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   pid_t process_id = 0;
   record.detail = spawn_program(arguments, process_id);
   if (record.detail != 0) {
@@ -92,10 +138,11 @@ std::optional<int> wait_for_program(pid_t process_id, pid_t daemon_id,
   for (int attempt = 1; !write_record(record) && attempt < kMaxRecordWriteAttemptCount; ++attempt)
     ::sleep(1);
   if (record.outcome == Outcome::kTimedOut) {
-    // The program starts in the supervisor's process group, but may have created its own. It has
-    // not been reaped, so `process_id` names no other process or group.
+    // Without /proc, only the program, its process group and the supervisor's are known.
     ::kill(process_id, SIGKILL);
     ::kill(-process_id, SIGKILL);
+    while (kill_children()) {
+    }
     ::kill(0, SIGKILL);
   }
   ::_exit(0);

@@ -33,7 +33,9 @@ struct InstallerRecord {
   UpdateName daemon_version{};
   std::uint32_t format = 1;
   /// How often the program has been started for `revision`.
-  std::uint32_t start_count = 0;
+  std::uint16_t start_count = 0;
+  /// The runs before this one that a stop signal has ended.
+  std::uint16_t earlier_stop_count = 0;
   Outcome outcome{};
   std::int32_t detail = 0;
 };

@@ -54,8 +54,9 @@ void NodeHost::set_installer(const std::filesystem::path& program, const UpdateN
 
 Result<> NodeHost::start_node(const MeshSettings& settings, const RoleFactory& create_role) {
   restate_revocations();
-  const Platform platform{
-      clock_, entropy_, crypto_, flash_, *radio_, {&update_file_, board_}, &state_search_};
+  const UpdatePlatform update{
+      .flash = &update_file_, .board = board_, .is_outdated_image = is_older_than_daemon};
+  const Platform platform{clock_, entropy_, crypto_, flash_, *radio_, update, &state_search_};
   FIELDMESH_TRY_ASSIGN(role_, create_role({platform, identity_, settings, recorder_, directory_}));
   if (Updater* updater = get_node().find_updater()) updater->verify_slots();
   // A failing disk must not keep the node out of a key rotation, so run_timers() retries it.

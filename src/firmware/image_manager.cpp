@@ -1,5 +1,7 @@
 #include "firmware/image_manager.h"
 
+#include <tuple>
+
 namespace fieldmesh::firmware {
 namespace {
 
@@ -28,6 +30,7 @@ Instant ImageManager::run_timers(ControllerNode& node, Instant now) {
   Updater* updater = node.find_updater();
   if (updater == nullptr || !program_) return kNever;
   if (now >= confirm_at_) {
+    if (!updater->has_reached_peer()) std::ignore = program_->record_missing_peer();
     const bool is_confirmed = updater->has_reached_peer() &&
                               program_->confirm_serial(get_serial(platform_.running_revision));
     confirm_at_ = is_confirmed ? kNever : now + kConfirmationRetryInterval;

@@ -13,11 +13,13 @@ constexpr std::string_view kUpdateFileMagic = "fieldmesh update\n";
 
 }  // namespace
 
-std::int64_t get_clock_serial() {
+std::int64_t to_update_serial(std::chrono::system_clock::time_point time) {
   using namespace std::chrono;
-  const seconds age = floor<seconds>(system_clock::now()) - sys_days{year{2025} / 1 / 1};
+  const seconds age = floor<seconds>(time) - sys_days{year{2025} / 1 / 1};
   return std::max<std::int64_t>(age.count(), 0);
 }
+
+std::int64_t get_clock_serial() { return to_update_serial(std::chrono::system_clock::now()); }
 
 std::vector<UpdateChunk> split_content(ByteView content, std::uint32_t serial,
                                        ChunkHash& first_hash) {
@@ -47,11 +49,13 @@ std::string encode_update_file(const SignedUpdate& update) {
   return text.append(update.content.begin(), update.content.end());
 }
 
+bool is_update_file(std::string_view text) { return text.starts_with(kUpdateFileMagic); }
+
 Result<SignedUpdate> read_update_file(const std::filesystem::path& path) {
   constexpr std::size_t kHeaderBytes = kUpdateFileMagic.size() + kManifestBytes;
   FIELDMESH_TRY_ASSIGN(const std::string text,
                        read_file(path, kHeaderBytes + get_max_content_bytes(UpdateKind::kImage)));
-  const auto manifest = text.starts_with(kUpdateFileMagic)
+  const auto manifest = is_update_file(text)
                             ? parse_manifest(to_bytes(std::string_view(text).substr(
                                   kUpdateFileMagic.size(), kManifestBytes)))
                             : std::nullopt;

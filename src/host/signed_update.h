@@ -1,6 +1,7 @@
 // An image or an activation with its manifest, as `fieldmesh firmware` writes it to a file.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct SignedUpdate {
 inline constexpr std::int64_t kMaxSerialStep = std::int64_t{1} << 29U;
 
 /// Returns the seconds since 2025, which no backup of the authority repeats, or 0 before that.
+std::int64_t to_update_serial(std::chrono::system_clock::time_point time);
 std::int64_t get_clock_serial();
 
 /// Returns the chunks of `content` under `serial`, and sets `first_hash`.
@@ -28,6 +30,7 @@ std::vector<UpdateChunk> split_content(ByteView content, std::uint32_t serial,
 std::vector<ChunkMessage> list_chunk_messages(const SignedUpdate& update);
 
 std::string encode_update_file(const SignedUpdate& update);
+bool is_update_file(std::string_view text);
 /// Checks the content against the manifest, but not the manifest's signature.
 [[nodiscard]] Result<SignedUpdate> read_update_file(const std::filesystem::path& path);
 

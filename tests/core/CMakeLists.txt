@@ -3,6 +3,7 @@ fieldmesh_add_test(mesh LINK test_support)
 foreach(layer IN ITEMS epoch link routing storage transport update valve)
   fieldmesh_add_test(${layer} DIRECTORIES ${layer} LINK test_support)
 endforeach()
+target_sources(update_test PRIVATE ${PROJECT_SOURCE_DIR}/src/firmware/image_manager.cpp)
 
 # A daemon of another protocol version, for tests/blackbox/firmware/test_firmware_update.py.
 add_executable(fieldmeshd-next ${PROJECT_SOURCE_DIR}/src/daemon/main.cpp

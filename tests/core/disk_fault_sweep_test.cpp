@@ -20,6 +20,7 @@ enum class Flow : std::uint8_t {
   kReceivedOrder,
   kSubmittedDutyOrder,
   kReceivedDutyOrder,
+  kOutboxEviction,
 };
 constexpr std::array kFlowNames{"Boot",
                                 "Send",
@@ -27,7 +28,8 @@ constexpr std::array kFlowNames{"Boot",
                                 "SubmittedOrder",
                                 "ReceivedOrder",
                                 "SubmittedDutyOrder",
-                                "ReceivedDutyOrder"};
+                                "ReceivedDutyOrder",
+                                "OutboxEviction"};
 
 struct Fault {
   const char* name;
@@ -48,6 +50,7 @@ class SweepFarm {
     send_to_controller();
     mesh_.run_for(20s);
     if (flow == Flow::kEviction) fill_control_log();
+    if (flow == Flow::kOutboxEviction) fill_outbox();
     const bool is_duty = flow == Flow::kSubmittedDutyOrder || flow == Flow::kReceivedDutyOrder;
     order_ =
         is_duty ? duty_key_.sign_ids({to_underlying(thief_.id)}) : mesh_.sign_revocation(thief_.id);
@@ -60,6 +63,8 @@ class SweepFarm {
     if (flow_ == Flow::kSend || flow_ == Flow::kEviction) {
       send_reading();
       send_to_controller();
+    } else if (flow_ == Flow::kOutboxEviction) {
+      send_reading();
     } else if (flow_ == Flow::kSubmittedOrder || flow_ == Flow::kSubmittedDutyOrder) {
       is_revocation_confirmed_ |= controller_.get_node().submit_order(order_).has_value();
       is_revocation_due_ = true;
@@ -98,7 +103,8 @@ class SweepFarm {
   }
 
   void send_reading() {
-    const std::string payload = std::to_string(++payload_count_);
+    std::string payload = std::to_string(++payload_count_);
+    if (flow_ == Flow::kOutboxEviction) payload.resize(kMaxPayloadBytes, ' ');
     const auto id = controller_.get_node().send_message(pump_.id, to_bytes(payload));
     if (id) readings_.push_back(payload);
     if (id == tl::unexpected(SendError::kOutcomeUnknown)) unknown_readings_.insert(payload);
@@ -114,6 +120,21 @@ class SweepFarm {
     RecordLog log(pages, kInboxControlRegion, 1);
     while (log.get_free_page_count() > 1 || get_append_position(log.get_end(), 2) == log.get_end())
       ASSERT_TRUE(log.append_record(RecordType::kBootCount, encode_integer<2>(1)));
+  }
+
+  /// Leaves the outbox, full of acknowledged readings, one reading before it evicts and erases a
+  /// page.
+  void fill_outbox() {
+    static std::size_t evicting_count = SIZE_MAX;
+    const bool is_measuring = evicting_count == SIZE_MAX;
+    const std::uint64_t step_count = get_flash().get_counters().erase_step_count;
+    while (readings_.size() + 1 < evicting_count) {
+      send_reading();
+      if (is_measuring || readings_.size() % 256 == 0) mesh_.run_for(kAttemptTime);
+      if (is_measuring && get_flash().get_counters().erase_step_count > step_count)
+        evicting_count = readings_.size();
+    }
+    mesh_.run_for(10s);
   }
 
   void expect_working_node() {
@@ -170,12 +191,13 @@ INSTANTIATE_TEST_SUITE_P(Flows, DiskFaultSweepHeavyTest,
 TEST_P(DiskFaultSweepHeavyTest, NothingConfirmedIsLostAndTheNodeRecovers) {
   const auto flow = static_cast<Flow>(std::get<0>(GetParam()));
   const Fault& fault = kFaults.at(std::get<1>(GetParam()));
+  const SweepFarm calibrated(flow);  // The first outbox is filled beyond its eviction.
   SweepFarm measured(flow);
   const std::uint64_t initial_count = measured.get_flash().get_counters().operation_count;
   measured.run_attempt();
   const std::uint64_t operation_count =
       measured.get_flash().get_counters().operation_count - initial_count;
-  ASSERT_GE(operation_count, 2U);
+  ASSERT_GE(operation_count, flow == Flow::kOutboxEviction ? kEraseStepCount : 2U);
 
   for (std::uint64_t index = 0; index < operation_count && !HasFailure(); ++index) {
     SCOPED_TRACE(testing::Message() << "operation " << index << " of " << operation_count);

@@ -27,6 +27,8 @@ constexpr std::uint32_t get_serial(Revision revision) {
   return static_cast<std::uint32_t>(to_underlying(revision) >> 32U);
 }
 
+struct UpdateManifest;
+
 struct UpdatePlatform {
   /// Has kUpdateFlashPageCount pages. If it is null, the node ignores all updates.
   Flash* flash = nullptr;
@@ -36,6 +38,8 @@ struct UpdatePlatform {
   Revision running_revision{};
   /// The running image has yet to confirm itself.
   bool is_on_trial = false;
+  /// For a host without `running_revision`: true if an image is older than the host's own code.
+  bool (*is_outdated_image)(const UpdateManifest& manifest) = nullptr;
 };
 
 }  // namespace fieldmesh

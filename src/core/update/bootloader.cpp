@@ -13,7 +13,7 @@ Bootloader::Bootloader(Flash& program_flash, Flash* update_flash, Crypto& crypto
     slots_[index].emplace(*update_flash, crypto, root_key, kImageRegions[index]);
 }
 
-std::optional<BootImage> Bootloader::prepare_image() {
+std::optional<BootImage> Bootloader::prepare_image(ResetCause reset_cause) {
   std::optional<UpdateManifest> installed = load_installed_image();
   // The image from the factory needs no trial.
   if (installed && confirmed_serial_ == 0) {
@@ -22,13 +22,8 @@ std::optional<BootImage> Bootloader::prepare_image() {
   }
   const auto is_on_trial = [&] { return installed && installed->serial > confirmed_serial_; };
   if (!is_on_trial() && install_requested_image(installed)) installed = load_installed_image();
-  if (is_on_trial()) {
-    UpdateSlot* slot = find_slot(installed->get_revision());
-    const bool has_failed = program_.has_used_all_trial_boots() ||
-                            (slot != nullptr && slot->has_mark(UpdateSlot::Mark::kFailed));
-    if (!has_failed && program_.record_trial_boot()) return BootImage{*installed, true};
-    if (has_failed && slot != nullptr) refuse_image(*slot);
-  }
+  if (is_on_trial() && continue_trial(installed->get_revision(), reset_cause))
+    return BootImage{*installed, true};
   if (!installed || is_on_trial()) {
     restore_confirmed_image();
     installed = load_installed_image();
@@ -36,6 +31,29 @@ std::optional<BootImage> Bootloader::prepare_image() {
   // Without an image to revert to, one that has failed its trials is better than none.
   if (!installed) return std::nullopt;
   return BootImage{*installed, is_on_trial()};
+}
+
+bool Bootloader::continue_trial(Revision revision, ResetCause reset_cause) {
+  using enum UpdateSlot::Mark;
+  UpdateSlot* slot = find_slot(revision);
+  const bool is_refused = slot != nullptr && slot->has_mark(kFailed);
+  const bool is_repeated = reset_cause == ResetCause::kPowerOn && program_.has_begun_trial();
+  if (!is_refused) {
+    if (is_repeated && !program_.has_used_all_repeated_boots())
+      return program_.record_repeated_boot();
+    if (!is_repeated && !program_.has_used_all_trial_boots()) return program_.record_trial_boot();
+  }
+  if (slot == nullptr) return false;
+  // Power cuts and a missing peer are usually faults of the site, so the image gets two more
+  // trials.
+  const auto mark =
+      slot->has_mark(kFirstInconclusiveTrial) ? kSecondInconclusiveTrial : kFirstInconclusiveTrial;
+  if (!is_refused && (is_repeated || program_.has_missed_peer()) && !slot->has_mark(mark)) {
+    static_cast<void>(slot->set_mark(mark));
+  } else {
+    refuse_image(*slot);
+  }
+  return false;
 }
 
 bool Bootloader::is_allowed(const UpdateManifest& manifest) const {

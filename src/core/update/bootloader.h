@@ -12,6 +12,11 @@ namespace fieldmesh {
 
 enum class BootStep : std::uint8_t { kBackUp, kInstall, kRefuse, kRevert };
 
+enum class ResetCause : std::uint8_t {
+  kPowerOn,
+  kOther,  // The trial timer, a fault, the image's request, or a cause that the board cannot tell.
+};
+
 class BootObserver {
  public:
   /// Precedes the step. `serial` is that of the image that it writes or refuses.
@@ -34,7 +39,7 @@ class Bootloader {
              const RootPublicKey& root_key, const UpdateName& board, BootObserver& observer);
 
   /// Returns the verified image in the program flash, or nullopt if no flash has an allowed one.
-  [[nodiscard]] std::optional<BootImage> prepare_image();
+  [[nodiscard]] std::optional<BootImage> prepare_image(ResetCause reset_cause = ResetCause::kOther);
 
  private:
   bool is_allowed(const UpdateManifest& manifest) const;
@@ -45,6 +50,8 @@ class Bootloader {
   /// Returns true if it has changed the program flash.
   bool install_requested_image(const std::optional<UpdateManifest>& installed);
   bool back_up_image(const UpdateManifest& installed, UpdateSlot& slot);
+  /// Counts this boot of the image on trial. Returns false if it must be reverted.
+  bool continue_trial(Revision revision, ResetCause reset_cause);
   void refuse_image(UpdateSlot& slot);
   void restore_confirmed_image();
 

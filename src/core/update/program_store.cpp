@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::size_t kInstalledManifestAddress = kMaxCodeBytes;
 constexpr std::size_t kTrialMarkAddress = kInstalledManifestAddress + 128;
+constexpr std::size_t kMissingPeerMarkAddress = kInstalledManifestAddress + 252;
+constexpr std::size_t kRepeatedBootMarkAddress = kInstalledManifestAddress + 256;
 /// This page is never erased. An entry is a serial and its complement, which no torn write
 /// imitates.
 constexpr std::size_t kSerialLogAddress = kInstalledManifestAddress + kFlashPageBytes;
@@ -51,16 +53,36 @@ bool ProgramStore::install_image(const UpdateManifest& manifest, const UpdateSlo
          flash_.sync_writes();
 }
 
-bool ProgramStore::record_trial_boot() {
-  for (std::size_t index = 0; index < kMaxTrialBootCount; ++index) {
-    const std::size_t address = kTrialMarkAddress + index * kFlashWordBytes;
+bool ProgramStore::append_mark(std::size_t address, std::size_t mark_count) {
+  for (; mark_count > 0; --mark_count, address += kFlashWordBytes) {
     if (!has_flash_mark(flash_, address)) return set_flash_mark(flash_, address);
   }
   return false;
 }
 
+bool ProgramStore::record_trial_boot() {
+  return append_mark(kTrialMarkAddress, kMaxTrialBootCount);
+}
+
+bool ProgramStore::has_begun_trial() const { return has_flash_mark(flash_, kTrialMarkAddress); }
+
 bool ProgramStore::has_used_all_trial_boots() const {
   return has_flash_mark(flash_, kTrialMarkAddress + (kMaxTrialBootCount - 1) * kFlashWordBytes);
+}
+
+bool ProgramStore::record_repeated_boot() {
+  return append_mark(kRepeatedBootMarkAddress, kMaxRepeatedBootCount);
+}
+
+bool ProgramStore::has_used_all_repeated_boots() const {
+  return has_flash_mark(flash_,
+                        kRepeatedBootMarkAddress + (kMaxRepeatedBootCount - 1) * kFlashWordBytes);
+}
+
+bool ProgramStore::record_missing_peer() { return set_flash_mark(flash_, kMissingPeerMarkAddress); }
+
+bool ProgramStore::has_missed_peer() const {
+  return has_flash_mark(flash_, kMissingPeerMarkAddress);
 }
 
 std::uint32_t ProgramStore::read_confirmed_serial() const {

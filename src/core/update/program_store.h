@@ -10,8 +10,10 @@ namespace fieldmesh {
 inline constexpr std::size_t kCodePageCount = 96;
 inline constexpr std::size_t kMaxCodeBytes = kCodePageCount * kFlashPageBytes;
 inline constexpr std::size_t kProgramFlashPageCount = kCodePageCount + 2;
-/// A power cut also ends a trial, so one failure proves nothing.
+/// A fault of the board also ends a trial boot, so one failure proves nothing.
 inline constexpr std::size_t kMaxTrialBootCount = 3;
+/// The trial boots that repeat one which a power cut has ended. An image can itself cause those.
+inline constexpr std::size_t kMaxRepeatedBootCount = 32;
 
 class ProgramStore {
  public:
@@ -27,7 +29,14 @@ class ProgramStore {
   [[nodiscard]] bool install_image(const UpdateManifest& manifest, const UpdateSlot& slot);
   /// Counts a boot of the installed image. Returns false if it has had kMaxTrialBootCount.
   [[nodiscard]] bool record_trial_boot();
+  bool has_begun_trial() const;
   bool has_used_all_trial_boots() const;
+  /// Counts a boot that repeats an interrupted one. Returns false after kMaxRepeatedBootCount.
+  [[nodiscard]] bool record_repeated_boot();
+  bool has_used_all_repeated_boots() const;
+  /// Records that the installed image was ready to confirm itself, but no node had answered.
+  [[nodiscard]] bool record_missing_peer();
+  bool has_missed_peer() const;
 
   /// The highest confirmed serial, or 0. No earlier image boots again, and a later one is on trial.
   std::uint32_t read_confirmed_serial() const;
@@ -35,6 +44,8 @@ class ProgramStore {
   [[nodiscard]] bool confirm_serial(std::uint32_t serial);
 
  private:
+  /// Sets the first erased one of `mark_count` marks from `address` on.
+  bool append_mark(std::size_t address, std::size_t mark_count);
   std::optional<std::size_t> find_free_entry() const;
 
   Flash& flash_;

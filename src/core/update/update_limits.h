@@ -42,6 +42,9 @@ inline constexpr Duration kActivationDelay = 10s;
 inline constexpr Duration kBootloaderRetryDelay = 1h;
 /// The longest that an activation waits for a newer file that a peer has named, and may not have.
 inline constexpr Duration kNewerFileTimeout = 10min;
+/// The longest that a node which has booted with an activation waits for a withdrawal of it. A
+/// cancellation crosses a hop in about 0.4 s.
+inline constexpr Duration kRestartActivationDelay = 3min;
 /// Between two attempts to store a manifest that the flash has refused.
 inline constexpr Duration kManifestRetryInterval = 10s;
 

@@ -24,13 +24,16 @@ PeerSet UpdatePeers::get_usable_peers() const {
   return peers;
 }
 
-bool UpdatePeers::may_serve_parts(PeerIndex peer) const {
+bool UpdatePeers::is_withholding_parts() const {
   const bool is_unconfirmed_pump = environment_.identity.is_pump() &&
                                    reconciler_.is_state_unconfirmed() &&
                                    !do_parts_predate_revocations;
-  if (is_unconfirmed_pump || revocations_.has_lost_orders() || is_awaiting_source_state())
-    return false;
-  return peer == kFrozenPeer || links_.neighbors[peer].state == LinkState::kReady;
+  return is_unconfirmed_pump || revocations_.has_lost_orders() || is_awaiting_source_state();
+}
+
+bool UpdatePeers::may_serve_parts(PeerIndex peer) const {
+  return !is_withholding_parts() &&
+         (peer == kFrozenPeer || links_.neighbors[peer].state == LinkState::kReady);
 }
 
 void UpdatePeers::record_frozen_part() {

@@ -28,6 +28,8 @@ class UpdatePeers {
   /// True if the peer is alive and unrevoked, and has a token left.
   bool is_usable(PeerIndex peer) const;
   PeerSet get_usable_peers() const;
+  /// True if the node itself may lack a revocation.
+  bool is_withholding_parts() const;
   /// True if `peer` may get a chunk, or a manifest other than a cancellation. Such a part must not
   /// overtake a revocation, so neither end may be known or suspected to lack one.
   bool may_serve_parts(PeerIndex peer) const;

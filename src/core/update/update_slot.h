@@ -45,6 +45,9 @@ class UpdateSlot {
     kRequested,  // The bootloader may install the image.
     kFailed,     // It was refused or reverted, and is not tried again.
     kInstalled,  // A daemon's installer has succeeded.
+    // The bootloader has reverted the image after a trial that proved nothing about it.
+    kFirstInconclusiveTrial,
+    kSecondInconclusiveTrial,
   };
 
   /// Loads the slot, which is empty unless its manifest has a valid signature.

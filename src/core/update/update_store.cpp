@@ -126,7 +126,9 @@ ImageState UpdateStore::read_image_state(NodeId id, NodeId owner_id) const {
     return ImageState::kRunning;
   if (slot.has_mark(kFailed) && is_applicable) return ImageState::kFailed;
   if (!slot.is_complete()) return ImageState::kFetching;
-  if (!is_applicable) return ImageState::kNotApplicable;
+  if (!is_applicable ||
+      (platform_.is_outdated_image != nullptr && platform_.is_outdated_image(*manifest)))
+    return ImageState::kNotApplicable;
   return is_selected(id, owner_id) ? ImageState::kActivating : ImageState::kStaged;
 }
 

@@ -30,6 +30,7 @@ Updater::Updater(Environment& environment, const UpdatePlatform& platform, Links
       fetcher_(environment, peers_, store_),
       advertiser_(environment, links, peers_.frozen_link,
                   store_.get_progress() != UpdateProgress{}),
+      guard_(environment, peers_, store_),
       announced_progress_(store_.get_progress()) {
   refresh_image_state();
   if (activate_at_ != kNever && is_requested_from_bootloader())
@@ -61,22 +62,12 @@ bool Updater::is_activation_due() const {
 }
 
 Instant Updater::get_start_time() const {
-  return has_open_claim() ? std::max(activate_at_, claim_expires_at_) : activate_at_;
+  return activate_at_ == kNever ? kNever : std::max(activate_at_, guard_.get_release_time());
 }
 
-bool Updater::has_open_claim() const {
-  return std::ranges::any_of(kUpdateKinds, [this](UpdateKind kind) {
-    return claimed_revisions_[to_underlying(kind)] > announced_progress_[kind].revision;
-  });
-}
-
-void Updater::record_claim(const UpdateProgress& claim) {
-  // No claim extends the timeout of an earlier one, because a thief can make any number.
-  if (!has_open_claim()) claim_expires_at_ = environment_.get_time() + kNewerFileTimeout;
-  for (const UpdateKind kind : kUpdateKinds) {
-    Revision& revision = claimed_revisions_[to_underlying(kind)];
-    revision = std::max(revision, claim[kind].revision);
-  }
+void Updater::resume_installation() {
+  guard_.end_restart_delay();
+  finish_step();
 }
 
 bool Updater::is_requested_from_bootloader() const {
@@ -111,13 +102,19 @@ void Updater::handle_state_change() {
   finish_step();
 }
 
-void Updater::refresh_image_state() {
+/// Returns the pump whose id in an activation selects this node, or kNoNode. No later move or
+/// replacement may start an image, so the signer lists the controllers that those have given a
+/// pump.
+NodeId Updater::find_selectable_pump() const {
   const Identity& identity = environment_.identity;
-  const bool needs_owner =
-      !identity.is_pump() && !store_.get_slot(UpdateKind::kActivation).is_empty();
-  const NodeId owner_id =
-      needs_owner ? revocations_.resolve_pump(identity.get_id(), identity.pump_id) : kNoNode;
-  report_.state = store_.read_image_state(identity.get_id(), owner_id);
+  if (identity.is_pump() || store_.get_slot(UpdateKind::kActivation).is_empty()) return kNoNode;
+  const auto order = revocations_.find_assignment_order();
+  const auto target_id = order ? order->find_assignment(identity.get_id()) : std::nullopt;
+  return target_id.value_or(identity.pump_id) == identity.pump_id ? identity.pump_id : kNoNode;
+}
+
+void Updater::refresh_image_state() {
+  report_.state = store_.read_image_state(environment_.identity.get_id(), find_selectable_pump());
   UpdateSlot& image = store_.get_slot(UpdateKind::kImage);
   // An unreadable manifest or activation is fetched again.
   if (report_.state == ImageState::kNone) image.discard_contents();
@@ -179,7 +176,8 @@ void Updater::handle_advert(const Frame& frame) {
 }
 
 void Updater::handle_link_frame(const AuthenticatedFrame& frame) {
-  handle_message(frame.sender.index, frame.payload);
+  if (!guard_.handle_notice(frame.sender.index, frame.payload))
+    handle_message(frame.sender.index, frame.payload);
   finish_step();
 }
 
@@ -199,10 +197,15 @@ void Updater::handle_message(PeerIndex peer, ByteView bytes) {
 }
 
 void Updater::handle_status(PeerIndex peer, const UpdateStatus& status) {
-  record_claim(status.progress);
+  guard_.record_claim(status.progress);
   fetcher_.handle_status(peer, status);
-  if (status.is_request) return server_.handle_request(peer, status);
   const UpdateProgress progress = store_.get_progress();
+  const Revision own_image = progress[UpdateKind::kImage].revision;
+  const Revision peer_image = status.progress[UpdateKind::kImage].revision;
+  if (peer_image != Revision{} && peer_image < own_image && is_withholding_parts() &&
+      !store_.has_cancellation())
+    guard_.announce_withheld_image(own_image);
+  if (status.is_request) return server_.handle_request(peer, status);
   if (!progress.find_lead_over(status.progress)) {
     server_.withdraw_offer(peer);
   } else if (store_.is_complete() && !status.progress.find_lead_over(progress)) {
@@ -219,6 +222,8 @@ void Updater::handle_link_change(const LinkEvent& event) {
       store_.get_progress() == UpdateProgress{})
     return;
   server_.offer_status(PeerSet().set(event.index));
+  if (report_.state == ImageState::kActivating || !store_.is_complete())
+    guard_.query_neighbor(event.index);
   // A trial needs an answer, which an offer gets only from a peer that is ahead.
   if (needs_trial_peer()) fetcher_.add_candidate(event.index);
   fetcher_.resume_fetch();
@@ -236,6 +241,9 @@ void Updater::transmit_next(Instant now) {
   sender_ = Sender::kOther;
   if (peers_.frozen_link.get_handshake_deadline() <= now) {
     peers_.frozen_link.send_handshake_frame();
+  } else if (guard_.get_transmit_deadline() <= now) {
+    sender_ = Sender::kGuard;
+    guard_.transmit_next();
   } else if (fetcher_.get_transmit_deadline() <= now) {
     sender_ = Sender::kFetcher;
     fetcher_.transmit_next(now);
@@ -253,6 +261,7 @@ void Updater::transmit_next(Instant now) {
 void Updater::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& result) {
   if (sender_ == Sender::kFetcher) fetcher_.handle_transmit_result(result);
   if (sender_ == Sender::kServer) server_.handle_transmit_result(result);
+  if (sender_ == Sender::kGuard) guard_.handle_transmit_result(result);
   finish_step();
 }
 
@@ -268,8 +277,9 @@ void Updater::finish_step() {
   const Instant start_at = get_start_time();
   timer_at_ = std::min(start_at > now ? start_at : kNever, store_retry_at_);
   if (fetcher_.needs_erase()) timer_at_ = now + kUpdateErasePause;
-  transmit_at_ = std::min({peers_.frozen_link.get_handshake_deadline(),
-                           fetcher_.get_transmit_deadline(), advertiser_.get_transmit_deadline()});
+  transmit_at_ =
+      std::min({peers_.frozen_link.get_handshake_deadline(), guard_.get_transmit_deadline(),
+                fetcher_.get_transmit_deadline(), advertiser_.get_transmit_deadline()});
   serve_at_ = server_.get_transmit_deadline();
 }
 
@@ -291,7 +301,7 @@ void Updater::announce_progress(const UpdateProgress& progress) {
     const bool is_new_revision = previous.revision != progress[kind].revision;
     if (previous.revision < progress[kind].revision) {
       peers_.refill_budgets();
-      if (now >= claim_expires_at_) claimed_revisions_ = {};
+      guard_.handle_new_revision(kind);
     }
     if (is_complete) advertiser_.trigger_advert(kMaxNewsAdvertDelay);
     if (is_complete || is_new_revision || progress[kind] < previous) refresh_image_state();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/epoch/reconciler.h"
+#include "core/update/activation_guard.h"
 #include "core/update/update_advertiser.h"
 #include "core/update/update_fetcher.h"
 #include "core/update/update_server.h"
@@ -24,9 +25,13 @@ class Updater final : public FrameSource {
   [[nodiscard]] UpdateResult submit_chunk(const ChunkMessage& message);
   /// Has the corrupt chunks of both slots fetched again. Reads all of them.
   void verify_slots();
-  /// True if an activation selects the node, the neighbours have had time to fetch it, and no peer
-  /// has named a newer file that may withdraw it.
+  /// True if an activation selects the node, the neighbours have had time to fetch it, and the
+  /// ActivationGuard expects no withdrawal.
   bool is_activation_due() const;
+  /// The host has begun to install the image before this boot, so a withdrawal would be too late.
+  void resume_installation();
+  /// True while the node serves no neighbour anything but a cancellation.
+  bool is_withholding_parts() const { return peers_.is_withholding_parts(); }
   /// Durably marks the newest image. Returns false on an I/O error.
   [[nodiscard]] bool mark_image(UpdateSlot::Mark mark);
   /// True once a peer has answered since the boot, which proves that a later update can arrive.
@@ -35,7 +40,7 @@ class Updater final : public FrameSource {
 
   // ---- For the node ----
 
-  /// An order may have moved the controller to a pump that the activation names.
+  /// An order may have moved the controller from or back to a pump that the activation names.
   void handle_state_change();
   /// True says that the stored parts are older than any revocation that the node may lack. A pump
   /// then serves them without witnesses, until it stores another part. If it holds an image, the
@@ -56,7 +61,7 @@ class Updater final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
-  enum class Sender : std::uint8_t { kOther, kServer, kFetcher };
+  enum class Sender : std::uint8_t { kOther, kServer, kFetcher, kGuard };
 
   /// Until it is reconciled, the node may not know that a requester is revoked. Without a neighbour
   /// of its own version it never is.
@@ -72,8 +77,7 @@ class Updater final : public FrameSource {
   bool lacks_peer_for_trial() const;
   bool is_requested_from_bootloader() const;
   void retry_unstored_manifests();
-  void record_claim(const UpdateProgress& claim);
-  bool has_open_claim() const;
+  NodeId find_selectable_pump() const;
   /// When the activation is due, or kNever.
   Instant get_start_time() const;
   Instant run_due_timers(Instant now);
@@ -96,15 +100,13 @@ class Updater final : public FrameSource {
   UpdateServer server_;
   UpdateFetcher fetcher_;
   UpdateAdvertiser advertiser_;
+  ActivationGuard guard_;
   RateLimiter<kAdvertResponseRate> advert_budget_;
   UpdateProgress announced_progress_;
   Instant progressed_at_{};
   Instant activate_at_ = kNever;
   Instant store_retry_at_ = kNever;
   Instant peer_heard_at_ = kNever;
-  /// The highest revision of each kind that a peer has named.
-  std::array<Revision, kUpdateKinds.size()> claimed_revisions_{};
-  Instant claim_expires_at_{};
   Sender sender_{};
 };
 

@@ -1,6 +1,7 @@
 // The bootloader on QEMU's mps2-an386. docs/porting.md describes how to run it.
 
 #include <cstring>
+#include <utility>
 
 #include "core/update/bootloader.h"
 #include "firmware/boot_crypto.h"
@@ -22,6 +23,16 @@ class BootPrinter final : public BootObserver {
     print_line("bootloader", kNames[to_underlying(step)], serial);
   }
 };
+
+/// The board has no register for it. A word beyond every image's RAM survives a reset, but no power
+/// cut.
+ResetCause take_reset_cause() {
+  constexpr std::uint32_t kPoweredMarker = 0x504F5752;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  auto& word = *reinterpret_cast<std::uint32_t*>(0x203FFFFC);
+  return std::exchange(word, kPoweredMarker) == kPoweredMarker ? ResetCause::kOther
+                                                               : ResetCause::kPowerOn;
+}
 
 /// A file that was signed by mistake could enter the bootloader itself, which no trial would undo.
 bool has_valid_entry_point(const UpdateManifest& manifest) {
@@ -51,7 +62,7 @@ int run_program() {
   BootPrinter printer;
   const std::optional<BootImage> image =
       Bootloader(program_flash, &update_flash, crypto, identity->root_key, kBoardName, printer)
-          .prepare_image();
+          .prepare_image(take_reset_cause());
   if (!image) {
     print_line("error: no flash has an allowed image");
     return 1;

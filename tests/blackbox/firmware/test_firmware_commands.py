@@ -88,6 +88,30 @@ def test_bad_files_and_selections_are_refused(local_mesh, signer, run_on_node):
         (("activate", image, "--block", "north"), "north"),
         (("sign", large, "--board", "box", "--version", "1"), "large.bin"),
         (("sign", image, "--board", "a b", "--version", "1"), "--board"),
+        (("sign", image, "--board", "box", "--version", "1"), "already signed"),
+        (("activate", image, "--device", THIEF), "is revoked"),
     ):
         assert not signer.run_command(*arguments, expected_status=2).exists()
         assert message in signer.result.stderr
+
+
+def test_sign_notes_an_image_that_no_controller_can_run(signer):
+    for size, has_note in ((384 * 1024, False), (400_000, True)):
+        signer.sign_image(bytes(size), "nrf52840")
+        assert ("bootloader refuses" in signer.result.stderr) == has_note
+
+
+def test_activation_of_a_superseded_image_is_refused(local_mesh, signer, run_on_node):
+    local_mesh.start_nodes(RELAY)
+    old_image, image = (signer.sign_image(code, "box") for code in (b"old", b"new"))
+    for path in (image, signer.run_command("activate", image, "--device", LEAF, "--pump", PUMP)):
+        assert "which now spreads" in run_on_node(RELAY, "firmware", "stage", path).stdout
+    status = get_firmware_status(local_mesh, RELAY)
+    activation = signer.run_command("activate", old_image, "--all")
+    result = run_on_node(RELAY, "firmware", "stage", activation, expected_status=1)
+    assert "activate a later image" in result.stderr
+    assert get_firmware_status(local_mesh, RELAY) == status
+    text = run_on_node(RELAY, "firmware", "status").stdout
+    assert "1 device(s) and the controllers of 1 pump(s), for the image with serial" in text
+    run_on_node(RELAY, "firmware", "stage", signer.run_command("cancel"))
+    assert "for the superseded image" in run_on_node(RELAY, "firmware", "status").stdout

@@ -148,6 +148,17 @@ def test_node_that_was_off_follows_the_mesh_to_another_protocol(local_mesh, sign
     assert wait_for_reading(local_mesh, READINGS[-1]) == READINGS
 
 
+def test_power_cuts_do_not_use_up_the_trial_boots(local_mesh, signer):
+    board = create_board(local_mesh, signer, RELAY, has_backup=True)
+    image = signer.sign_image(HANGING_CODE, "mps2", "--serial", 11)
+    board.write_flash(UPDATE_OFFSET + 120 * PAGE_BYTES, build_requested_slot(image))
+    for _ in range(5):
+        board.power_on()
+        wait_until(lambda: board.read_events(("bootloader try", "bootloader refuse")))
+        board.cut_power()
+        assert board.read_events("bootloader")[-1] == "bootloader try 11"
+
+
 @pytest.mark.parametrize("code", FAULTING_CODE.values(), ids=FAULTING_CODE)
 def test_image_that_faults_is_reverted(local_mesh, signer, code):
     board = create_board(local_mesh, signer, RELAY, has_backup=True)

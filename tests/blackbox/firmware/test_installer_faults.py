@@ -103,9 +103,13 @@ def test_faults_of_the_node_do_not_fail_an_image(local_mesh, signer, run_on_node
     assert local_mesh.get_status(PUMP)["storage_error"] is None
 
 
-@pytest.mark.parametrize("wrapper", ["", "timeout 300"], ids=["plain", "process_group_leader"])
+@pytest.mark.parametrize(
+    "wrapper",
+    ["exec", "exec timeout 300", "timeout 300", "setsid --fork"],
+    ids=["plain", "process_group_leader", "other_process_group", "orphan_in_other_session"],
+)
 def test_hung_installer_is_killed_with_its_children(local_mesh, signer, run_on_node, wrapper):
-    script = f"exec {wrapper} sh -c 'sleep 300 & echo $! >> runs_{PUMP}; wait'"
+    script = f"{wrapper} sh -c 'sleep 300 & echo $! >> runs_{PUMP}; wait'; sleep 300"
     start_with_installer(local_mesh, PUMP, "box", script, installer_timeout=3)
     image = signer.sign_image(b"code", "box")
     for path in (image, signer.run_command("activate", image, "--all")):
@@ -113,6 +117,38 @@ def test_hung_installer_is_killed_with_its_children(local_mesh, signer, run_on_n
     wait_until(lambda: get_state(local_mesh, PUMP) == "failed")
     (child_id,) = list_runs(local_mesh, PUMP)
     wait_until(lambda: has_ended(child_id))
+
+
+def test_power_cuts_during_the_installer_do_not_fail_an_image(local_mesh, signer, run_on_node):
+    script = f"{LOG_RUN} && {WAIT_FOR_GATE}"
+    start_with_installer(local_mesh, RELAY, "box", script)
+    image = signer.sign_image(b"code", "box")
+    for path in (image, signer.run_command("activate", image, "--all")):
+        run_on_node(RELAY, "firmware", "stage", path)
+    for run_index in range(3):
+        process_id = wait_until(lambda: list_runs(local_mesh, RELAY)[run_index:])[0]
+        local_mesh.stop_node(RELAY)
+        supervisor_id = os.getpgid(process_id)
+        os.killpg(supervisor_id, signal.SIGKILL)
+        wait_until(lambda: has_ended(supervisor_id))
+        start_with_installer(local_mesh, RELAY, "box", script)
+        assert get_state(local_mesh, RELAY) == "activating"
+
+
+def test_daemon_installs_an_earlier_version_only_if_it_is_signed_after_its_release(
+    local_mesh, signer, run_on_node
+):
+    start_with_installer(local_mesh, RELAY, "fieldmeshd", LOG_RUN)
+    for version, serial, expected_state in (
+        ("0.3.10", 1, "not_applicable"),
+        ("0.10.0", 2, "activating"),
+        ("0.3.10", 500_000_000, "activating"),
+    ):
+        options = ("--serial", serial, "--allow-future-serial")
+        image = signer.sign_image(b"code", "fieldmeshd", "--version", version, *options)
+        for path in (image, signer.run_command("activate", image, "--all", *options)):
+            run_on_node(RELAY, "firmware", "stage", path)
+        assert get_state(local_mesh, RELAY) == expected_state
 
 
 def test_stage_repairs_a_corrupt_copy(local_mesh, signer, run_on_node):

@@ -22,7 +22,7 @@ def test_update_that_is_staged_without_witnesses_stays_withheld_after_a_restart(
     for node_id in (PUMP, RELAY):
         mesh.stop_node(node_id)
     mesh.start_nodes(PUMP)
-    run_on_node(PUMP, "firmware", "stage", image)
+    assert "withholds it" in run_on_node(PUMP, "firmware", "stage", image).stdout
     mesh.stop_node(PUMP)
     mesh.start_nodes(PUMP)
     wait_until(lambda: mesh.get_status(PUMP)["witness_count"] == 1)

@@ -29,8 +29,11 @@ class UpdateHardware {
   /// Interrupts the operation that follows `operation_count` others.
   void schedule_power_loss(std::int64_t operation_count) { remaining_count_ = operation_count; }
   bool has_lost_power() const { return remaining_count_ < 0; }
-  /// Fails only the operation that follows `operation_count` others.
-  void schedule_error(std::int64_t operation_count) { count_until_error_ = operation_count; }
+  /// Fails the `failure_count` operations that follow `operation_count` others.
+  void schedule_error(std::int64_t operation_count, std::int64_t failure_count = 1) {
+    count_until_error_ = operation_count;
+    failure_count_ = failure_count;
+  }
   bool has_had_error() const { return count_until_error_ < 0; }
   void cycle_power(std::uint64_t seed) {
     for (MemoryFlash& chip : chips_) chip.cycle_power(seed);
@@ -68,7 +71,8 @@ class UpdateHardware {
       return hardware_.chips_.at(first_chip_ + address / kChipBytes);
     }
     bool begin_operation() {
-      return hardware_.count_until_error_-- != 0 && hardware_.remaining_count_-- >= 0;
+      const std::int64_t count = hardware_.count_until_error_--;
+      return (count > 0 || count <= -hardware_.failure_count_) && hardware_.remaining_count_-- >= 0;
     }
 
     UpdateHardware& hardware_;
@@ -78,6 +82,7 @@ class UpdateHardware {
   std::array<MemoryFlash, 3> chips_;
   std::int64_t remaining_count_ = INT64_MAX;
   std::int64_t count_until_error_ = INT64_MAX;
+  std::int64_t failure_count_ = 1;
   View update_flash_{*this, 0};
   View program_flash_{*this, 2};
 };

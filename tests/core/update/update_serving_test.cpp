@@ -130,6 +130,32 @@ TEST_F(UpdateServingTest, RestartedPumpServesALaterActivationOnlyWithAnImageThat
   }
 }
 
+// An open issue, which test_known_issues_updates.py runs.
+TEST_F(UpdateServingTest, DISABLED_RelayWithoutTheOrderPassesNoImageToTheThief) {
+  NodeDevice& source = add_node(NodeId{2});
+  NodeDevice& relay = add_node(NodeId{3}, {source.id});
+  NodeDevice& thief = add_node(NodeId{4}, {relay.id});
+  mesh.should_drop = [&](const FrameHeader& header) {
+    return header.source == source.id && !is_frozen(header.type);
+  };
+  ASSERT_TRUE(source.get_node().submit_order(mesh.sign_revocation(thief.id)));
+  stage_image(source);
+  mesh.run_for(10min);
+  ASSERT_TRUE(has_image(relay));
+  EXPECT_FALSE(has_any_part(thief)) << "the known issue shows";
+}
+
+// An open issue, which test_known_issues_updates.py runs.
+TEST_F(UpdateServingTest, DISABLED_ReportOfAnotherImageWithTheSameSerialDiffers) {
+  NodeDevice& first = add_node(NodeId{2});
+  NodeDevice& second = add_node(NodeId{3});
+  stage_update(first, sign_image(mesh.authority, 1, 100));
+  stage_update(second, sign_image(mesh.authority, 1, 200));
+  EXPECT_NE(first.get_node().find_updater()->get_report(),
+            second.get_node().find_updater()->get_report())
+      << "the known issue shows";
+}
+
 /// The parameter is true if only the frozen link works at first, and false if only the link does.
 class UpdateHealTest : public UpdateServingTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(Links, UpdateHealTest, testing::Bool());

@@ -137,6 +137,66 @@ TEST_F(UpdateWithdrawalTest, ActivationWaitsForANamedCancellationUntilATimeout) 
   EXPECT_TRUE(get_updater(controller).is_activation_due());
 }
 
+TEST_F(UpdateWithdrawalTest, LineThatWasOffDuringACancellationStartsNoImage) {
+  NodeDevice& source = add_node(2);
+  std::vector<NodeDevice*> line;
+  for (std::uint32_t number = 3; number < 103; ++number) {
+    line.push_back(&add_node(number, {NodeId{number - 1}}));
+    activate_image(*line.back());
+  }
+  mesh.disconnect_devices(source.id, line.front()->id);
+  activate_image(source);
+  stage_update(source, sign_image(mesh.authority, 4, 0));
+  for (NodeDevice* device : line) device->restart_node();
+  mesh.run_for(9s);
+  mesh.connect_devices(source.id, line.front()->id);
+  for (Duration time{}; time < 4min && get_state(*line.back()) != ImageState::kCancelled;
+       time += 200ms) {
+    mesh.run_for(200ms);
+    for (NodeDevice* device : line) ASSERT_FALSE(get_updater(*device).is_activation_due());
+  }
+  EXPECT_EQ(get_state(*line.back()), ImageState::kCancelled);
+}
+
+TEST_F(UpdateWithdrawalTest, RestartDelaysAnActivationOnlyIfEveryNeighborHasRestarted) {
+  NodeDevice& source = add_node(2);
+  NodeDevice& leaf = add_node(3, {source.id});
+  activate_image(source);
+  mesh.run_for(1min);
+  leaf.restart_node();
+  mesh.run_for(25s);
+  EXPECT_TRUE(get_updater(leaf).is_activation_due());
+
+  source.restart_node();
+  leaf.restart_node();
+  mesh.run_for(170s);
+  EXPECT_FALSE(get_updater(leaf).is_activation_due());
+  mesh.run_for(11s);
+  EXPECT_TRUE(get_updater(leaf).is_activation_due());
+}
+
+TEST_F(UpdateWithdrawalTest, WithheldImageStopsTheActivationBeyondTheNeighborsOfItsSource) {
+  NodeDevice& pump = add_node(to_underlying(kMeshPumpId));
+  NodeDevice* leaf = &pump;
+  for (std::uint32_t number = 2; number < 7; ++number) leaf = &add_node(number, {leaf->id});
+  activate_image(pump);
+  mesh.run_for(2min);
+  ASSERT_TRUE(get_updater(*leaf).is_activation_due());
+
+  Quarantine& quarantine = pump.get_pump().get_quarantine();
+  quarantine.start_quarantine(/*is_restored=*/true, {.revoked_ids = {NodeId{9}}});
+  stage_update(pump, sign_image(mesh.authority, 4));
+  mesh.run_for(5s);
+  EXPECT_FALSE(get_updater(*leaf).is_activation_due());
+  mesh.run_for(9min);
+  EXPECT_FALSE(get_updater(*leaf).is_activation_due());
+  EXPECT_EQ(get_updater(*leaf).get_report().serial, image.manifest.serial);
+
+  quarantine.end_quarantine();
+  mesh.run_for(5min);
+  EXPECT_EQ(get_state(*leaf), ImageState::kStaged);
+}
+
 TEST_F(UpdateWithdrawalTest, CancellationReachesANodeOfAnotherVersionPromptly) {
   NodeDevice& source = add_node(2);
   NodeDevice& relay = add_node(3, {source.id});

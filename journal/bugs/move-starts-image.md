@@ -1,0 +1,15 @@
+# A move started an image that was activated for another pump
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** An image was on trial with `activate --pump 2`. Pump 1 failed, and after `move 1 --to 2` all its controllers installed the image.
+
+**Cause.** A controller compared the activation with its present pump, after every order.
+
+**Fix.** It compares the pump of its identity, unless it is moved singly to another. The signer adds what only the table knows: the revoked predecessors of the pump, and the ids that are moved singly to it.
+
+**Rejected.** Listing every id would also cover nodes of 0.4.0. But interleaved ids exceed the 7,019 ranges, and a spare that is installed later would be left out.
+
+**Cost.** An activation that 0.4.0 has signed no longer selects the controllers that were moved to its pump, or that its pump has inherited. Sign it again.
+
+**Test.** `test_no_move_starts_an_image`.
