@@ -70,7 +70,8 @@ def test_commit_keeps_what_it_confirms(station, tmp_path, action, count):
             wait_until(lambda: len(pump.read_inbox()) >= len(readings))
             assert pump.read_inbox() == readings, point
             messages.append(next(payloads))
-            assert pump.await_message(pump.send_message(messages[-1], RELAY), RELAY)
+            message_id = pump.send_message(messages[-1], RELAY)
+            assert pump.await_message(message_id, RELAY) == "acknowledged", point
         with closing(mesh.connect_client(RELAY)) as relay:
             received = relay.read_inbox()
         assert [payload for payload in received if payload in messages] == messages, point

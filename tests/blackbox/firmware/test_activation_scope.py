@@ -37,8 +37,8 @@ def test_no_move_starts_an_image(
 ):
     def submit_order(command):
         path = local_mesh.directory / f"{os.urandom(4).hex()}.order"
-        options = ("--yes", "--authority=own", "--output", path)
-        run_fieldmesh(*command.split(), *options, cwd=local_mesh.network, env=ENVIRONMENT)
+        arguments = (*command.split(), "--yes", "--authority=own")
+        path.write_text(run_fieldmesh(*arguments, cwd=local_mesh.network, env=ENVIRONMENT).stdout)
         for node_id in CONTROLLER_IDS:
             run_on_node(node_id, "submit", path)
 
