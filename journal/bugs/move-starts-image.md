@@ -6,7 +6,9 @@
 
 **Cause.** A controller compared the activation with its present pump, after every order.
 
-**Fix.** It compares the pump of its identity, unless it is moved singly to another. The signer adds what only the table knows: the revoked predecessors of the pump, and the ids that are moved singly to it.
+**Fix.** It compares the pump of its identity, unless it is moved singly to another. The signer adds what only the table knows: the pumps and the single controllers that are moved to that pump at the signing.
+
+**Wrong guess.** At first the guests of a temporary assignment never counted. An earlier reproduction moves them and then activates their new pump, as 0.4.0 allows, and its set-up failed.
 
 **Rejected.** Listing every id would also cover nodes of 0.4.0. But interleaved ids exceed the 7,019 ranges, and a spare that is installed later would be left out.
 

@@ -115,24 +115,23 @@ void append_ranges(ActivationRange::Type type, const NodeIdSet& ids,
   }
 }
 
-/// A controller knows only the pump of its identity. So this adds the revoked pumps that those of
-/// `pump_ids` have replaced, and to `ids` the controllers that are moved singly to any of them. A
-/// temporary assignment of a whole pump adds nothing.
+/// A controller compares only the pump of its identity, so that no later move selects it. This adds
+/// the pumps whose controllers are moved to one of `pump_ids`, and to `ids` those moved singly.
 void add_moved_controllers(const AuthorityState& state, const SiteRegistry& registry,
                            NodeIdSet& pump_ids, NodeIdSet& ids) {
   const AssignmentMap& table = state.ledger.get_assignments().table;
-  const NodeIdSet& revoked_ids = state.ledger.get_revoked_ids();
-  const auto find_successor = [&](NodeId id) {
+  const auto find_next_pump = [&](NodeId id) {
     const auto entry = table.find(id);
-    return entry != table.end() && revoked_ids.contains(id) ? std::optional{entry->second}
-                                                            : std::nullopt;
+    return entry == table.end() || pump_ids.contains(id) ? std::nullopt
+                                                         : std::optional{entry->second};
   };
   for (const auto& [id, target_id] : table) {
-    const Site* site = registry.find_site(id);
-    const bool is_pump = site != nullptr && site->role == Role::kPump;
-    if (is_pump == revoked_ids.contains(id) &&
-        pump_ids.contains(follow_assignments(kNoNode, target_id, find_successor)))
-      (is_pump ? pump_ids : ids).insert(id);
+    if (!pump_ids.contains(follow_assignments(kNoNode, target_id, find_next_pump))) continue;
+    if (const Site* site = registry.find_site(id); site != nullptr && site->role == Role::kPump) {
+      pump_ids.insert(id);
+    } else if (!state.ledger.get_revoked_ids().contains(id)) {
+      ids.insert(id);
+    }
   }
 }
 
@@ -177,9 +176,9 @@ Result<ActivationScope> resolve_scope(const ActivateOptions& options, const Auth
   }
   if (ids.empty() && pump_ids.empty())
     return make_input_error("no node is selected; give --device, --block, --pump or --all");
+  add_moved_controllers(state, registry, pump_ids, ids);
   ActivationScope scope{.description = fmt::format("{} device(s) and the controllers of {} pump(s)",
                                                    ids.size(), pump_ids.size())};
-  add_moved_controllers(state, registry, pump_ids, ids);
   append_ranges(Type::kNodes, ids, scope.ranges);
   append_ranges(Type::kControllersOfPumps, pump_ids, scope.ranges);
   return scope;

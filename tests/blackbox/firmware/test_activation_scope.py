@@ -25,7 +25,7 @@ def provisioned_network(run_fieldmesh, tmp_path):
     [
         ("rotate", 5, "move 1 --to 5", []),
         ("rotate", 5, "move 3 --to 5", []),
-        ("move 1 --to 5", 5, "rotate", []),
+        ("move 1 --to 5", 5, "rotate", [2, 3, 4]),
         ("move 1 --to 5", 1, "rotate", [2, 3, 4]),
         ("move 3 --to 5", 5, "rotate", [3]),
         ("move 3 --to 5", 1, "rotate", [2, 4]),
