@@ -157,3 +157,5 @@ Single runs range from 0 to over 1,000, so only the effect of the growing interv
 
 Only the growing interval was kept. The early refusal had looked decisive on the two seeds themselves (30 and 671 late messages), which was luck. It also raised the backlog of `long_pump_outage`
 from 184 and 191 s to 216 and 217 s. **The two whole scenarios still fail**, so their tests stay as they were. In seed 252, three revoked thieves keep transmitting, and may each take a fifth of the time.
+
+A later trace found [the causes](bugs/expedited-packets-are-slowest.md), and the two tests run their whole scenarios again.

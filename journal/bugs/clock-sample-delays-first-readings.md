@@ -43,3 +43,5 @@ as after a request that is delayed by that much.
 The expected failure `KnownIssueTwoDelaysWithinTheRouteEstimateMakeASendTimeLate` shows the remaining error. No node can tell such a delay from the route's own latency.
 
 **Since [range reconciliation](../range-reconciliation.md).** Each reading of a running boot has `sent_error_us`. `ErrorBoundCoversTwoDelaysWithinTheRouteEstimate` asserts that it covers the remaining error.
+
+**Since then,** a pump that sees many slow handshakes [lets readings follow at once](../crossings-of-a-strip.md).

@@ -68,3 +68,5 @@ separated from the code's. One has [a late refill](overloaded-pump-refills-late.
 
 **Third trace.** Of 168 seeds from 810,000, two strips at 250 kbit/s have late messages, 810027 and 810113, as they did before [withdrawals](../route-withdrawal.md). In 1513, the pings after a revocation
 and their replies took about 100,000 hops in 30 s, and then every controller moved to a pump 150 hops away. Route checks then distrusted over 30 honest relays, although no thief was left.
+
+**Fourth trace.** [Needless crossings](../crossings-of-a-strip.md) were removed. The issue stays open.

@@ -1,12 +1,20 @@
 # The refill of an overloaded pump outlasts its scenario
 
-**Found by** the random campaign: seed 3014296, one of 20,000, violates `pump_refill`. `ada5586` fails it too, and 0.2.0 passes.
+**Found by** the random campaign: the seeds 3014296 and 7019789 violated `pump_refill`. In the first, a yard's pump is offered 71 messages a second, has capacity for 24, and is restored from a snapshot.
+20 readings had not been sent again 490 s later. Nothing was lost.
 
-**Cause.** The pump of a yard is offered 71 messages a second and has capacity for 24. It is restored from a snapshot, and 20 readings have not been
-sent again when the scenario ends, 490 s later. The other delivery checks exempt such an overload, and this one does not.
+**Cause.** A trace of every hop showed a congestion collapse, not a lack of capacity. Relays held over 100 packets, and at worst a tenth of the crossings took over 320 s. From 200 to 280 s, only 15% of the hops carried a reading,
+and 60% carried range requests, each the answer to another retry. Two defects then lost what did get through:
 
-**Nothing is lost.** With `drain_s = 1300` in the scenario, every refill completes, and the run passes at 727 s.
+- A packet should expire after 30 s without a next hop. It expired if it was 30 s old and had no next hop for an instant, so a route that flapped emptied a congested queue. In seed 98, 652 of 886 expired packets had waited for over 31 s at that relay.
+- In queues, only an age of four smoothed round trips proved a loss. That estimate stays near a minute long after the queues have drained, so an answered probe repaired nothing.
 
-**Open.** There was no time to try a fix. The check was left as strict as it is.
+**Fix.** A retry, or a newer copy of a status or request, replaces its original in a relay's queue. The 30 s count from the last time that a packet had a route. An answer to a segment that was sent 20 s later proves a loss.
+Both seeds then completed their refills, in each of the three builds that were tried. The three changes were not measured apart.
 
-**Test.** `test_overloaded_pump_is_refilled_before_the_scenario_ends`, an expected failure.
+**Open.** 7019789 now misses an adoption, in a cluster with interference, an overload and seven thieves. That is not new: with ten radio seeds, its first 107 s miss one in 3 runs before these changes and in 4 after.
+It was not traced. `test_overloaded_field_is_refilled_without_a_loop` is its expected failure.
+
+**Cost.** A relay compares each packet with its queue. An insider can forge a newer copy, and so destroy a packet that has waited for 1 s at an honest relay. It could already redirect that origin's reverse path.
+
+**Tests.** `test_overloaded_pump_is_refilled_before_the_scenario_ends`, `RetryReplacesItsDelayedOriginal`, `DelayedPacketSurvivesABriefLossOfItsRoute` and `AnswerProvesALossSoonAfterTheQueuesHaveDrained`.

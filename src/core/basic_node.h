@@ -84,6 +84,9 @@ class BasicNode : public Node, private NetworkClient {
   bool merge_segment(NodeId destination, ByteBuffer<kMaxSegmentBytes>& segment) final {
     return transport_.merge_segment(destination, segment);
   }
+  bool supersedes_segment(ByteView later, ByteView earlier) const final {
+    return is_segment_superseded(earlier, later);
+  }
   bool combine_segments(Segment& source, Segment& target) final {
     return move_confirmations(source, target);
   }

@@ -113,6 +113,9 @@ class NetworkClient {
                                 ByteBuffer<kMaxSegmentBytes>& /*target*/) {
     return false;
   }
+  /// True if `later` makes `earlier` redundant. Both have the same origin and destination, and wait
+  /// in the queue.
+  virtual bool supersedes_segment(ByteView /*later*/, ByteView /*earlier*/) const { return false; }
   virtual void handle_receipt(NodeId origin, const Receipt& receipt) = 0;
   /// The RevocationLog's state has changed.
   virtual void handle_state_change() = 0;

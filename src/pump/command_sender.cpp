@@ -119,11 +119,14 @@ void CommandSender::reset_backoff() {
 
 Instant CommandSender::get_deadline() const {
   if (has_unsent_segment()) return Instant{};
-  return std::min(window_.get_deadline(), queue_.empty() ? kNever : probe_at_);
+  return std::max(earliest_retry_,
+                  std::min(window_.get_deadline(), queue_.empty() ? kNever : probe_at_));
 }
 
 void CommandSender::send_next_segment(const ControllerRecord& record) {
   last_sent_at_ = context_.clock.get_time();
+  earliest_retry_ = last_sent_at_ + std::min(context_.handshakes.get_congested_round_trip(),
+                                             context_.estimate_busy_round_trip(record.report));
   probe_timestamp_ = 0;
   const bool is_probe_due = std::exchange(probe_at_, kNever) <= last_sent_at_;
   if (is_probe_due && !has_unsent_segment()) {

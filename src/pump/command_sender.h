@@ -73,6 +73,8 @@ class CommandSender {
   /// The timestamp from which the last round trip was measured.
   std::optional<std::uint32_t> last_echo_;
   Instant probe_at_ = kNever;
+  /// In congestion, the last segment or its answer is probably in transit until then.
+  Instant earliest_retry_{};
   /// The controller's position, as reported in this session and this boot of the pump.
   std::optional<MessageId> position_;
   std::uint16_t status_counter_ = 0;

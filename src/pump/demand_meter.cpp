@@ -131,10 +131,13 @@ double DemandMeter::compute_load(const Group& group) const {
 }
 
 void DemandMeter::request_pacing() {
-  request_at_ = clock_.get_time() + kRequestInterval;
+  // The backlog that the request is to end would hold an ordinary packet for minutes.
   for (const NodeId id : network_.list_reachable_pumps()) {
-    if (network_.get_route_cost(id) <= kMaxSharedAirCost)
-      std::ignore = network_.send_to_pump(id, Bytes<1>{to_underlying(SegmentType::kPacingRequest)});
+    if (network_.get_route_cost(id) <= kMaxSharedAirCost &&
+        network_.send_segment(id, Bytes<1>{to_underlying(SegmentType::kPacingRequest)},
+                              SegmentPriority::kExpedited)) {
+      request_at_ = clock_.get_time() + kRequestInterval;
+    }
   }
 }
 

@@ -70,6 +70,11 @@ std::optional<Instant> PumpContext::find_request_time(std::uint64_t serial) cons
   return Instant{Duration{tick_count}};
 }
 
+Duration PumpContext::estimate_busy_round_trip(const DeviceReport& report) const {
+  constexpr int kFrameTimesPerCost = 24;
+  return kFrameTimesPerCost * network.get_frame_time() * report.uplink.cost / LinkReport::kUnitCost;
+}
+
 Segment PumpContext::seal_unnumbered(const SessionKeys& keys, SegmentType type,
                                      ByteView payload) const {
   DownHeader header{.type = type, .timestamp = get_timestamp()};

@@ -4,6 +4,7 @@
 #include "core/transport/session_handshake.h"
 #include "core/transport/transport_context.h"
 #include "pump/demand_meter.h"
+#include "pump/handshake_meter.h"
 #include "pump/wall_clock.h"
 
 namespace fieldmesh {
@@ -37,6 +38,8 @@ struct PumpContext : TransportContext {
   std::uint64_t get_request_serial() const;
   /// Returns the time of `serial`, or nullopt if it is not from this boot.
   std::optional<Instant> find_request_time(std::uint64_t serial) const;
+  /// Returns the round trip to the sender of `report` over a busy route, or 0 if that is unknown.
+  Duration estimate_busy_round_trip(const DeviceReport& report) const;
   /// Seals a segment whose `type` has no message id.
   Segment seal_unnumbered(const SessionKeys& keys, SegmentType type, ByteView payload) const;
   Segment seal_control(const SessionKeys& keys, const DownControl& control) const {
@@ -45,6 +48,7 @@ struct PumpContext : TransportContext {
 
   WallClock& wall_clock;
   DemandMeter& demand;
+  mutable HandshakeMeter handshakes{clock};
   /// The stream that new commands are appended to. It exceeds every id on the pump's disk, so that
   /// a controller that has lost its disk can still tell which of two streams is the later one. The
   /// wall time in its top bits extends that order across the pump's disks.

@@ -69,8 +69,13 @@ void PumpSession::handle_restore() {
 }
 
 void PumpSession::handle_hello(const SessionHello& hello, SessionResponder& responder) {
+  const Instant now = context_.clock.get_time();
+  const Duration congested_round_trip = context_.handshakes.get_congested_round_trip();
   if (hello == last_hello_) {
-    if (handshake_) handshake_->is_reply_due = true;
+    // In congestion, the controller has probably repeated it while the reply was in transit.
+    if (handshake_ &&
+        (now - handshake_->replied_at >= congested_round_trip || get_queued_count() > 0))
+      handshake_->is_reply_due = true;
     return;
   }
   const ControllerRecord record =
@@ -87,11 +92,12 @@ void PumpSession::handle_hello(const SessionHello& hello, SessionResponder& resp
                            request.first,
                            request.anchor,
                            take_prefix<Bytes<4>>(state.digest),
-                           record.disk_generation};
+                           record.disk_generation,
+                           congested_round_trip > 0s};
   const auto response = responder.respond_to_hello(context_.crypto, context_.entropy,
                                                    context_.identity, hello, offer);
   if (!response) return;
-  handshake_ = std::make_unique<Handshake>(Handshake{.response = *response});
+  handshake_ = std::make_unique<Handshake>(Handshake{.response = *response, .started_at = now});
   last_hello_ = hello;
 }
 
@@ -102,11 +108,14 @@ bool PumpSession::handle_segment(const UpHeader& header, ByteView segment,
     std::erase_if(early_messages_, [this](const EarlyMessage& early) {
       return process_segment(early.header, early.segment, early.state) != SegmentResult::kUnopened;
     });
-  } else if (result == SegmentResult::kUnopened && header.is_message()) {
+  } else if (header.is_message() &&
+             (result == SegmentResult::kUnopened ||
+              (result == SegmentResult::kHandled &&
+               get_expected_id(header).sequence >= record_->readings.request.end))) {
     if (early_messages_.size() == kMaxEarlyMessageCount)
       early_messages_.erase(early_messages_.begin());
     early_messages_.push_back({header, Segment(segment), state});
-    return handshake_ != nullptr;  // Its page is probably on the way.
+    if (handshake_ != nullptr) return true;  // Its page is probably on the way.
   }
   return result == SegmentResult::kHandled;
 }
@@ -201,6 +210,8 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
   sender_.start_session(context_.clock.get_time() - handshake_->replied_at);
   valve_.start_session(context_.clock.get_time() - handshake_->replied_at);
   receiver_->start_session();
+  context_.handshakes.record_handshake(controller_,
+                                       context_.clock.get_time() - handshake_->started_at);
   is_request_due_ = is_receipt_due_ = is_receipt_loss_suspected_ = is_origin_due_ = false;
   handshake_.reset();
   return payload;

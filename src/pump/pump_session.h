@@ -83,6 +83,11 @@ class PumpSession {
     return compute_backoff(kMinSolicitationInterval, solicitation_count_++, kKeepaliveInterval);
   }
 
+  /// Returns 0 without a stored session.
+  Duration estimate_round_trip() const {
+    return has_keys() ? context_.estimate_busy_round_trip(record_->report) : Duration{};
+  }
+
   void handle_hello(const SessionHello& hello, SessionResponder& responder);
   /// Returns false if `segment` should be rejected, as it is if it cannot be opened under `state`.
   [[nodiscard]] bool handle_segment(const UpHeader& header, ByteView segment,
@@ -104,11 +109,13 @@ class PumpSession {
   /// A handshake that the controller has not confirmed. It leaves the stored session usable.
   struct Handshake {
     SessionResponse response;
+    Instant started_at{};
     Instant replied_at{};
     bool is_reply_due = true;
   };
 
-  /// A message that could not be opened, perhaps because it has overtaken its page.
+  /// A message that could not be opened or was not requested, perhaps because it has overtaken its
+  /// page.
   struct EarlyMessage {
     UpHeader header;
     Segment segment;

@@ -430,7 +430,9 @@ bool PumpTransport::screen_segment(NodeId origin, const UpHeader& header, ByteVi
   }
   summaries_.get_contacts().record_discarded_segment(origin);
   // A segment under a stored session may be a replay. The reject causes a handshake.
-  const bool is_challenged = !has_handshake && quarantine_.try_reserve_challenge(origin);
+  const bool is_challenged =
+      !has_handshake && quarantine_.try_reserve_challenge(
+                            origin, session == nullptr ? 0s : session->estimate_round_trip());
   if (is_challenged) replies_.push_segment(origin, encode_reject(make_reject(segment)));
   if (header.type == SegmentType::kPingReply) return true;
   // A close needs the controller's session and its valve's version.

@@ -74,10 +74,12 @@ void Quarantine::add_witness(NodeId id) {
   evaluate_witnesses();
 }
 
-bool Quarantine::try_reserve_challenge(NodeId id) {
+bool Quarantine::try_reserve_challenge(NodeId id, Duration round_trip) {
   refresh_state();
-  return !witness_ids_.contains(id) && !records_.revoked_ids.contains(id) &&
-         challenges_.try_consume_token(context_.clock.get_time());
+  if (witness_ids_.contains(id) || records_.revoked_ids.contains(id)) return false;
+  const Instant now = context_.clock.get_time();
+  return round_trip < kMinDistantRoundTrip ? challenges_.try_consume_token(now)
+                                           : distant_challenges_.try_consume_token(now);
 }
 
 void Quarantine::hold_segment(NodeId origin, ByteView segment) {

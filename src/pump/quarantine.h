@@ -81,7 +81,7 @@ class Quarantine {
   /// `id` has answered a handshake of this boot under the current state.
   void add_witness(NodeId id);
   /// Returns true if the caller must make `id` start a handshake.
-  [[nodiscard]] bool try_reserve_challenge(NodeId id);
+  [[nodiscard]] bool try_reserve_challenge(NodeId id, Duration round_trip);
 
   /// Spares the sender a retransmission if the quarantine ends within kMaxHoldTime.
   void hold_segment(NodeId origin, ByteView segment);
@@ -94,6 +94,10 @@ class Quarantine {
  private:
   /// A challenge costs a handshake. On a large farm the first few end the quarantine.
   static constexpr RateLimit kChallengeRate{2 * kWitnessQuorum, 25ms};
+  /// Each challenge ends a session. Nearer controllers usually reach the quorum before a distant
+  /// one has answered, whose readings would then wait for a handshake in vain.
+  static constexpr RateLimit kDistantChallengeRate{kWitnessQuorum, 1s};
+  static constexpr Duration kMinDistantRoundTrip = 3s;
 
   void set_active(bool is_active);
   /// Starts the count again if the revocation state has changed.
@@ -126,6 +130,7 @@ class Quarantine {
   Instant started_at_{};
   Instant poll_at_{};
   RateLimiter<kChallengeRate> challenges_;
+  RateLimiter<kDistantChallengeRate> distant_challenges_;
   std::list<HeldSegment> held_segments_;
 
   // For the state that these two describe.

@@ -231,7 +231,9 @@ void ValveSession::send_query(ValveQueryLimiter& limiter) {
   const Instant now = context_.clock.get_time();
   next_query_at_ = now + kMinQueryInterval;
   if (!limiter.try_consume_token(now)) return;
-  next_query_at_ = now + compute_backoff(kMinQueryInterval, query_count_++, kMaxQueryInterval);
+  const Duration interval =
+      std::max(kMinQueryInterval, context_.estimate_busy_round_trip(record_->report));
+  next_query_at_ = now + compute_backoff(interval, query_count_++, kMaxQueryInterval);
   send_segment({}, SegmentPriority::kNormal);
 }
 

@@ -8,25 +8,16 @@ namespace {
 constexpr const char* kFewSendersPath =
     FIELDMESH_SOURCE_DIR "/tests/promise_check/scenarios/few_senders_beside_delayed_pump.toml";
 
-/// With attacks, interference and standbys too, these seeds are an expected failure in
-/// test_known_issues_routing.py.
-Scenario generate_overload_only(std::uint64_t seed) {
-  Scenario scenario = take_value_or_throw(parse_scenario(generate_random_scenario(seed)));
-  scenario.field.has_standbys = false;
-  std::erase_if(scenario.events, [](const ScenarioEvent& event) {
-    return event.action == Action::kInterfere || event.action == Action::kStopInterference ||
-           event.action == Action::kUpdate;
-  });
-  for (ScenarioEvent& event : scenario.events) event.attacks.clear();
-  return scenario;
+Scenario generate_scenario(std::uint64_t seed) {
+  return take_value_or_throw(parse_scenario(generate_random_scenario(seed)));
 }
 
 TEST(SharedOverloadHeavyTest, LightPumpMeetsItsDeadlinesInLowPower) {
-  FaultMesh(generate_overload_only(188)).expect_no_violation();
+  FaultMesh(generate_scenario(188)).expect_no_violation();
 }
 
 TEST(SharedOverloadHeavyTest, LightPumpMeetsItsDeadlinesWithMoreThanAnEqualShare) {
-  FaultMesh(generate_overload_only(252)).expect_no_violation();
+  FaultMesh(generate_scenario(252)).expect_no_violation();
 }
 
 TEST(SharedOverloadHeavyTest, FewFrequentSendersDoNotYieldToAPumpThatWasPaused) {

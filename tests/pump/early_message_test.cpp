@@ -115,7 +115,8 @@ TEST_F(EarlyMessageTest, ReceiptDoesNotCompleteAMessageOfAnUnansweredRequest) {
   controller.restart_node(snapshot);
   path.history.clear();
   path.settings.drop_filter = [this](const Datagram& datagram) {
-    if (path.count_segments(SegmentType::kUpControl) < 2) return false;
+    if (path.count_segments(SegmentType::kUpControl) < 2)
+      return datagram.has_type(SegmentType::kUpApplication);
     if (datagram.has_type(SegmentType::kUpControl)) return false;
     path.settings.has_capacity = drop_downward(datagram);
     return datagram.has_type(SegmentType::kDownControl);

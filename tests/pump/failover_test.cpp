@@ -539,6 +539,19 @@ TEST_F(ProgramRollbackTest, OpenNeedsNoRefillOfARestartedController) {
   EXPECT_EQ(controller.valve_open_count, 0U);
 }
 
+TEST_F(FailoverTest, AnswersToTheOwnersMessagesDoNotPostponeItsReadings) {
+  path.silent_ids = {kPumpId};
+  send_readings(4);
+  ASSERT_EQ(get_standby_id(), standby_id);
+  // Each status is an expedited segment, and restarts the interval for a silent owner.
+  path.silent_ids = {};
+  for (int count = 0; count < 8; ++count) {
+    pump.send_messages(1);
+    run_for(5s);
+  }
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 4));
+}
+
 TEST_F(FailoverTest, ValveQueriesOfTheOwnerDoNotPostponeItsPage) {
   send_readings(1);
   const WallTime start = environment.get_wall_time();

@@ -311,11 +311,11 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
   if (!payload) return;
   exclusion_.clear_suspicion(context_.clock.get_time());
   former_pumps_.confirm_state();
+  // Otherwise each status would restart the retry interval for a silent owner.
+  failover_.handle_owner_change();
   if (header.has_message_id()) return receiver_.handle_message(header, id, *payload);
   if (header.type == SegmentType::kSettingsRequest) return settings_.handle_request(*payload);
   if (header.type == SegmentType::kDownValve) {
-    // Otherwise each status would restart the retry interval for a silent owner.
-    failover_.handle_owner_change();
     const ValveVersion version = valve_.get_version();
     if (const auto request = parse_valve_request(*payload))
       valve_.handle_request(context_.pump_id, *request);

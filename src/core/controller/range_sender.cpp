@@ -6,6 +6,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxRepeatCount = 3;
+/// From this route cost, a probe and its answer would delay the repair of a loss by too much.
+constexpr std::uint32_t kMinLongRouteCost = 48;
 /// A path that is slow this many more times is taken to be slow at all times.
 constexpr unsigned kMaxClockRetryCount = 2;
 /// How long unordered ranges may delay a new message. Each interruption costs about two pages.
@@ -32,7 +34,7 @@ void RangeSender::start_session(const ResumePoint& resume_point) {
   highest_echo_ = 0;
   clock_retry_count_ = 0;
   sent_message_count_ = 0;
-  window_.record_round_trip(context_.clock.get_time() - session_.get_last_send_time());
+  window_.record_round_trip(session_.estimate_handshake_round_trip());
   last_ordered_ = resume_point.id;
   prioritize_backlog();
   start_page(outbox_.find_resume_sequence(resume_point));
@@ -48,7 +50,8 @@ void RangeSender::handle_request(const RangeRequest& request, std::uint16_t echo
   if (is_behind)
     return start_page(std::min(request.position.sequence, get_head().sequence),
                       /*is_rollback=*/true);
-  if (!is_other_page) follow_request(request, echo_age);
+  if (!is_other_page) return follow_request(request, echo_age);
+  if (echo_age && window_.is_loss_proven(*echo_age)) restart_window();  // The page is lost.
 }
 
 bool RangeSender::handle_receipt(const Receipt& receipt) {
@@ -286,15 +289,21 @@ bool RangeSender::send_message(std::size_t offset, SegmentPriority priority) {
   return false;
 }
 
+bool RangeSender::should_repeat_message(SegmentPriority priority) const {
+  if (is_resuming_ || repeat_count_ >= kMaxRepeatCount) return false;
+  if (context_.network.get_route_cost(context_.pump_id) >= kMinLongRouteCost) return true;
+  // A copy that no relay may drop would take the place of a new message in a congested queue.
+  return priority == SegmentPriority::kDiscardable &&
+         (context_.is_secondary || window_.is_loss_probable());
+}
+
 void RangeSender::handle_timeout() {
   window_.record_timeout(context_.pump_id);
   const SegmentPriority priority = session_.choose_retry_priority(
       highest_echo_ > 0 ? std::optional(window_.get_latest_round_trip()) : std::nullopt);
   if (!is_range_open_) {
     send_page(priority);
-  } else if (priority == SegmentPriority::kDiscardable && repeat_count_ < kMaxRepeatCount &&
-             !is_resuming_ && (context_.is_secondary || window_.is_loss_probable())) {
-    // A copy that no relay may drop would take the place of a new message in a congested queue.
+  } else if (should_repeat_message(priority)) {
     ++repeat_count_;
     send_message(0, priority);
   } else {

@@ -97,6 +97,8 @@ class RangeSender {
   void predict_request(const InventoryPage& page);
   /// Returns false if the message `offset` after the head is corrupt, evicted or in another stream.
   bool send_message(std::size_t offset, SegmentPriority priority);
+  /// False if a timeout causes only a probe.
+  bool should_repeat_message(SegmentPriority priority) const;
   void handle_timeout();
   void restart_window();
 

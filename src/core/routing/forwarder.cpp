@@ -20,6 +20,8 @@ constexpr Duration kSearchDelay = 300ms;
 /// in five outlasts kSearchDelay, and its searches would take more hops than its packets do.
 constexpr int kSearchDeferralLoad = 4;
 constexpr Duration kDeadlockDelay = 3s;
+/// An insider can forge a newer copy, so only a packet that is delayed anyway can be replaced.
+constexpr Duration kMinSupersededAge = 1s;
 /// A queue of this airtime keeps the next hop awake at once: 2 frames on oqpsk-250k, 16 on gfsk-2m.
 constexpr Duration kBacklogAirtime = 16ms;
 /// The part of kRelayedCheckRate that a request must leave to those from nearer nodes.
@@ -251,8 +253,28 @@ void Forwarder::enqueue_packet(const Packet& packet) {
   if (packet.origin != environment_.own_id && can_join_burst(packet))
     links_.transmitter.cancel_transmit();
   environment_.observer.on_packet_queued(packet.origin, packet.serial, packet.body);
-  queue_.push_packet(packet);
+  if (!replace_superseded_packet(packet)) queue_.push_packet(packet);
   transmit_at_ = {};
+}
+
+bool Forwarder::replace_superseded_packet(const Packet& packet) {
+  const Instant now = environment_.get_time();
+  QueuedPacket* queued = std::ranges::find_if(queue_, [&](const QueuedPacket& other) {
+    return other.packet.origin == packet.origin && other.packet.destination == packet.destination &&
+           other.state <= State::kUnroutable && now - other.queued_at >= kMinSupersededAge &&
+           !other.packet.detour_target && !packet.detour_target &&
+           client_.supersedes_segment(packet.body, other.packet.body);
+  });
+  if (queued == queue_.end()) return false;
+  // The copy keeps the position of the original, and the higher of the two priorities.
+  const PacketKind kind = queued->packet.kind;
+  const bool is_urgent = queued->packet.is_urgent;
+  queued->packet = packet;
+  if (kind == PacketKind::kExpedited || packet.is_discardable()) queued->packet.kind = kind;
+  queued->packet.is_urgent |= is_urgent;
+  queued->waits_since = now;
+  queued->has_searched = false;
+  return true;
 }
 
 bool Forwarder::can_join_burst(const Packet& packet) const {
@@ -386,8 +408,8 @@ int Forwarder::get_priority(const Packet& packet) const {
 
 void Forwarder::end_unconfirmed_links(Instant now) {
   for (const QueuedPacket& queued : queue_) {
-    if (queued.state == State::kUnconfirmed && queued.is_link_alive && now >= queued.query_at &&
-        queued.query_count == kMaxQueryCount)
+    if (queued.state == State::kUnconfirmed && queued.is_link_alive &&
+        queued.query_count == kMaxQueryCount && now >= get_query_time(queued))
       router_.report_failure(links_.neighbors[queued.next_hop], Evidence::kUnconfirmed);
   }
 }
@@ -398,7 +420,9 @@ bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
   const NextHop hop = choose_next_hop(queued.packet, now);
   const bool has_route = hop.exists() && !hop.is_last_resort(queued.packet.is_downward());
   queued.state = has_route || hop.neighbor != nullptr ? State::kReady : State::kUnroutable;
-  const Instant expiry = queued.queued_at + (has_route ? kQueueTimeout : kNoRouteTimeout);
+  if (has_route) queued.waits_since = now;
+  const Instant expiry = std::min(queued.queued_at + kQueueTimeout,
+                                  has_route ? kNever : queued.waits_since + kNoRouteTimeout);
   if (now >= expiry) {
     environment_.count_drop(has_route ? DropReason::kQueueFull : DropReason::kNoRoute);
     return false;
@@ -409,19 +433,25 @@ bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
 
 bool Forwarder::await_confirmation(QueuedPacket& queued, Instant now) {
   if (!queued.is_link_alive) return false;
-  if (now >= queued.query_at) {
+  if (now >= get_query_time(queued)) {
     // A copy sent on a mere timeout would add to the congestion that delays the confirmation.
     confirmer_.schedule_query(queued.next_hop);
-    queued.query_at = now + (kConfirmationReplyTimeouts + 2 * queued.query_count++) *
-                                environment_.get_reply_timeout();
+    queued.waits_since = now;
+    ++queued.query_count;
   }
-  transmit_at_ = std::min(transmit_at_, queued.query_at);
+  transmit_at_ = std::min(transmit_at_, get_query_time(queued));
   return true;
+}
+
+Instant Forwarder::get_query_time(const QueuedPacket& queued) const {
+  const int timeout_count = kConfirmationReplyTimeouts + 2 * std::max(queued.query_count - 1, 0);
+  return queued.waits_since + timeout_count * environment_.get_reply_timeout();
 }
 
 void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now) {
   const Flow flow = first.packet.get_flow();
-  const bool ignores_backpressure = now - first.queued_at > kDeadlockDelay &&
+  // Such a burst has one packet, so a flow that is only slow must not send them.
+  const bool ignores_backpressure = first.was_refused && now - first.queued_at > kDeadlockDelay &&
                                     next_hops_.can_wait_form_cycle(first.packet, neighbor);
   last_turn_ = get_turn(first.packet);
   const bool has_backlog = track_backlog(now);
@@ -480,6 +510,7 @@ void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
   std::size_t burst_index = 0;
   queue_.erase_if([&](QueuedPacket& queued) {
     if (queued.state != State::kInFlight) return false;
+    queued.was_refused |= burst_index == 0 && result.status == TransmitStatus::kReceiverBusy;
     const bool is_acknowledged = burst_index++ < result.acknowledged_count;
     if (is_acknowledged && queued.packet.has_backlog && neighbor != nullptr)
       links_.duty_cycle.record_exchange(*neighbor);
@@ -487,8 +518,7 @@ void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
     if (is_acknowledged && is_result_packet(queued.packet, environment_.get_time()))
       --result_budget_;
     queued.state = is_acknowledged ? State::kUnconfirmed : State::kReady;
-    queued.query_at =
-        environment_.get_time() + kConfirmationReplyTimeouts * environment_.get_reply_timeout();
+    if (is_acknowledged) queued.waits_since = environment_.get_time();
     return (is_acknowledged && !queued.packet.is_confirmable) || is_revoked(queued.packet);
   });
   transmit_at_ = kNever;

@@ -75,6 +75,8 @@ class Forwarder final : public FrameSource {
   void deliver_packet(const Packet& packet);
   void enqueue_packet(const Packet& packet);
   /// True if the burst that the radio holds has room for `packet`, and the same next hop.
+  /// Returns false unless `packet` has replaced a waiting one that it makes redundant.
+  bool replace_superseded_packet(const Packet& packet);
   bool can_join_burst(const Packet& packet) const;
   /// Ends the links whose last query is unanswered. Forged acknowledgements can hide their failure.
   void end_unconfirmed_links(Instant now);
@@ -88,6 +90,8 @@ class Forwarder final : public FrameSource {
   bool schedule_packet(QueuedPacket& queued, Instant now);
   /// Asks for an overdue confirmation. Returns false if none can be expected any more.
   bool await_confirmation(QueuedPacket& queued, Instant now);
+  /// When the missing confirmation of `queued` is asked for.
+  Instant get_query_time(const QueuedPacket& queued) const;
   /// Packets of a higher priority are sent first, and those of equal priority in order of arrival.
   int get_priority(const Packet& packet) const;
   void transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now);

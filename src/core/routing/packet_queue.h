@@ -23,14 +23,17 @@ struct QueuedPacket {
   };
 
   Instant queued_at{};
-  /// When the missing confirmation is asked for.
-  Instant query_at{};
+  /// If kUnconfirmed, the time of the acknowledgement or the last query. Otherwise when the packet
+  /// last had a route.
+  Instant waits_since = queued_at;
   /// The frame that last carried it, if `is_link_alive`.
   std::uint32_t frame_counter = 0;
   NeighborIndex next_hop = 0;
   State state = State::kReady;
   std::uint8_t query_count = 0;
   bool has_searched : 1 = false;
+  /// It was the first of a burst that a neighbour refused.
+  bool was_refused : 1 = false;
   /// The link that last carried it has not ended since.
   bool is_link_alive : 1 = false;
   Packet packet;

@@ -119,7 +119,8 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
   earliest_hello_ =
       now + compute_backoff(kMinSessionInterval, short_session_count_++, kMaxSessionInterval);
   hello_sent_at_ = result->hello_sent_at;
-  if (now - hello_sent_at_ <= context_.network.estimate_round_trip(context_.pump_id)) {
+  if (result->offer.is_congested ||
+      now - hello_sent_at_ <= context_.network.estimate_round_trip(context_.pump_id)) {
     origin_bound_ =
         to_pump_time(to_unix_time(result->offer.time) - hello_sent_at_.time_since_epoch());
   }
@@ -130,6 +131,13 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
   next_counter_ = 1;
   sent_segments_ = {};
   return result->offer;
+}
+
+Duration ControllerSession::estimate_handshake_round_trip() const {
+  // The answered hello may have waited out a fault, and the last one may still be in transit.
+  const Instant now = context_.clock.get_time();
+  const Duration limit = 2 * context_.network.estimate_round_trip(context_.pump_id);
+  return std::max(now - last_sent_at_, std::min(now - hello_sent_at_, limit));
 }
 
 std::optional<PumpTime> ControllerSession::estimate_clock_origin(const SessionOffer& offer) const {

@@ -58,11 +58,13 @@ class ControllerSession {
   void reset_retry_priority() { promotion_count_ = 0; }
   /// Returns the pump's offer if `segment` opened the session.
   std::optional<SessionOffer> handle_reply(ByteView segment);
+  /// Call it when the session has just opened.
+  Duration estimate_handshake_round_trip() const;
   /// Returns ClockSample::origin from the offer that has just opened the session, unless the
   /// handshake was too slow to tell.
   std::optional<PumpTime> estimate_clock_origin(const SessionOffer& offer) const;
   /// The latest possible ClockSample::origin, which is late by the transit of a hello. It is
-  /// unknown until a handshake has been no slower than the route estimate.
+  /// unknown until a handshake has been no slower than the route estimate, or has been congested.
   PumpTime get_origin_bound() const { return origin_bound_; }
   /// See ClockSample::earliest_origin.
   PumpTime get_earliest_origin() const { return earliest_origin_; }

@@ -180,6 +180,23 @@ std::optional<Payload> open_down_segment(Crypto& crypto, const SessionKeys& keys
                       get_down_header_size(get_segment_type(segment)));
 }
 
+bool is_segment_superseded(ByteView earlier, ByteView later) {
+  const SegmentType type = get_segment_type(later);
+  if (earlier.size() != later.size() || get_segment_type(earlier) != type) return false;
+  if (const auto header = parse_up_header(later)) {
+    const UpHeader old = parse_up_header(earlier).value_or(UpHeader{});
+    return header->counter > old.counter &&
+           (!header->is_message() || header->sequence_bits == old.sequence_bits);
+  }
+  if (const auto header = parse_down_header(later)) {
+    const DownHeader old = parse_down_header(earlier).value_or(DownHeader{});
+    return static_cast<std::int32_t>(header->timestamp - old.timestamp) >= 0 &&
+           header->sequence_bits == old.sequence_bits;
+  }
+  return type == SegmentType::kHello || type == SegmentType::kHelloReply ||
+         type == SegmentType::kSolicitation || type == SegmentType::kInventoryRequest;
+}
+
 Receipt seal_receipt(Crypto& crypto, const SessionKeys& keys, const ReceiptContent& content) {
   ByteBuffer<kReceiptBytes> bytes;
   Writer(bytes)

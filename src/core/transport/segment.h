@@ -133,6 +133,13 @@ Segment seal_down_segment(Crypto& crypto, const SessionKeys& keys, const DownHea
 [[nodiscard]] std::optional<Payload> open_down_segment(Crypto& crypto, const SessionKeys& keys,
                                                        MessageId id, ByteView segment);
 
+// ---- Both directions ----
+
+/// True if `later` repeats `earlier`, or is a newer copy of the same status or request. A relay has
+/// only the cleartext, so it takes control segments of one type and size to have the same parts. A
+/// wrong match is a loss, which the sender repairs.
+bool is_segment_superseded(ByteView earlier, ByteView later);
+
 // ---- Receipts ----
 
 /// What the demand of all of a pump's controllers means for each of them.

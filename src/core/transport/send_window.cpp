@@ -11,6 +11,8 @@ namespace {
 /// The queueing that a round trip may include before the window shrinks.
 constexpr Duration kTargetDelay = 2s;
 constexpr int kCongestedLossRoundTrips = 4;
+/// Twice what alternate next hops let a segment overtake another by while a backlog drains.
+constexpr Duration kMaxReorderingDelay = 20s;
 /// Before the first round trip. A restarted pump has to search for the path of each retry.
 constexpr Duration kInitialTimeout = 3s;
 /// In low power, a reading and its receipt take up to this many route estimates on a lossy route:
@@ -30,6 +32,8 @@ Duration SendWindow::scale_interval(Duration interval) const {
 bool SendWindow::is_loss_proven(Duration echo_age) const {
   if (in_flight_count_ == 0) return false;
   if (is_oldest_suspect()) return get_oldest_age() > echo_age + kMinRetransmitTimeout;
+  // The smoothed round trip stays long for minutes after the queues have drained.
+  if (get_oldest_age() > echo_age + std::max(echo_age / 2, kMaxReorderingDelay)) return true;
   const Duration round_trip = std::max(echo_age, smoothed_round_trip_);
   // Queues delay the paths of one origin unequally.
   if (is_queueing(round_trip)) return get_oldest_age() > kCongestedLossRoundTrips * round_trip;

@@ -11,6 +11,7 @@ namespace {
 /// disk generation 4, token 3.
 constexpr std::size_t kOfferBytes = 68;
 constexpr unsigned kHasAnchor = 0x01;
+constexpr unsigned kIsCongested = 0x02;
 /// The controller knows the other fields of its pump's certificate.
 constexpr std::size_t kPumpCredentialBytes = sizeof(PublicKey) + sizeof(Signature);
 static_assert(1 + sizeof(PublicKey) + kPumpCredentialBytes + kOfferBytes + 2 * kTagBytes <=
@@ -87,7 +88,8 @@ ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer, const HelloToken
       .write_bytes(encode_pump_time(offer.time))
       .write_bytes(encode_message_id(offer.acknowledged_position))
       .write_bytes(encode_message_id(offer.first_command))
-      .write_u8(offer.command_anchor ? kHasAnchor : 0)
+      .write_u8(static_cast<std::uint8_t>((offer.command_anchor ? kHasAnchor : 0) |
+                                          (offer.is_congested ? kIsCongested : 0)))
       .write_u64(to_underlying(offer.command_anchor.value_or(StreamId{})))
       .write_bytes(offer.state_prefix)
       .write_u32(to_underlying(offer.disk_generation))
@@ -104,6 +106,7 @@ SessionOffer read_offer(Reader& reader) {
   const std::uint8_t flags = reader.read_u8();
   const StreamId anchor{reader.read_u64()};
   if (flags & kHasAnchor) offer.command_anchor = anchor;
+  offer.is_congested = (flags & kIsCongested) != 0;
   offer.state_prefix = reader.read_array<Bytes<4>>();
   offer.disk_generation = DiskGeneration{reader.read_u32()};
   return offer;

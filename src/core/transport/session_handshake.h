@@ -36,6 +36,8 @@ struct SessionOffer {
   /// The first bytes of the pump's state digest.
   Bytes<4> state_prefix{};
   DiskGeneration disk_generation{};
+  /// Many other handshakes have just been slow, so a further clock sample would be as late.
+  bool is_congested = false;
 };
 
 /// Random in each copy of a hello. The reply echoes that of the copy that it was made for, so a

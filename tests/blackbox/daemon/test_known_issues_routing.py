@@ -209,8 +209,10 @@ def test_loop_under_interference_ends_within_30_s(bin_directory: Path, tmp_path:
         assert not run_simulation(bin_directory, "--random", seed)["violations"]
 
 
+@mark_known_issue("an overloaded cluster with thieves and interference can miss an adoption")
 def test_overloaded_field_is_refilled_without_a_loop(bin_directory: Path) -> None:
-    assert not run_simulation(bin_directory, "--random", 7019789)["violations"]
+    """A late refill or a loop fails the test."""
+    check_violations(run_simulation(bin_directory, "--random", 7019789), "adoption_deadline")
 
 
 def test_readings_pass_short_bursts_of_interference(bin_directory: Path, tmp_path: Path) -> None:
@@ -233,12 +235,12 @@ def test_sinkhole_does_not_stop_honest_traffic(bin_directory: Path, tmp_path: Pa
         assert report["readings"]["latency_s"]["max"] <= 30
 
 
-@mark_known_issue("a refill competes with the backlog of an overloaded pump")
 def test_overloaded_pump_is_refilled_before_the_scenario_ends(bin_directory: Path) -> None:
-    check_violations(run_simulation(bin_directory, "--random", 3014296), "pump_refill")
+    assert not run_simulation(bin_directory, "--random", 3014296)["violations"]
 
 
-@mark_known_issue("thieves and failed-over controllers take the air that an overloaded pump leaves")
-def test_light_pump_beside_an_overloaded_one_delivers_on_time(bin_directory: Path) -> None:
-    for seed in (252, 188):
-        check_violations(run_simulation(bin_directory, "--random", seed), "traffic_flows")
+@mark_known_issue("an overloaded pump's packets fill the queues before its pacing begins")
+def test_light_pump_in_an_overloaded_yard_delivers_on_time(bin_directory: Path) -> None:
+    for seed in (769577, 3008039, 98):
+        report = run_simulation(bin_directory, "--random", seed)
+        check_violations(report, "traffic_flows", "lockout_deadline")

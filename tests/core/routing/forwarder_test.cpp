@@ -21,6 +21,9 @@ struct IdleHost final : NetworkClient, Observer, SilentStatusExchange, PacketIns
   bool combine_segments(Segment& source, Segment& target) override {
     return move_confirmations(source, target);
   }
+  bool supersedes_segment(ByteView later, ByteView earlier) const override {
+    return is_segment_superseded(earlier, later);
+  }
   void handle_receipt(NodeId /*origin*/, const Receipt& /*receipt*/) override {}
   void handle_state_change() override {}
 };
@@ -329,8 +332,52 @@ TEST_F(ForwarderTest, NewPacketsCanBeRefused) {
   EXPECT_EQ(relay.get_last_request().frames.size(), 2U);
 }
 
+TEST_F(ForwarderTest, DelayedPacketsThatNoNeighborHasRefusedLeaveInOneBurst) {
+  queue_packets(2);
+  mesh.run_for(4s);
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_EQ(relay.get_last_request().frames.size(), 2U);
+}
+
+TEST_F(ForwarderTest, DelayedPacketSurvivesABriefLossOfItsRoute) {
+  queue_packets(1);
+  mesh.run_for(kNoRouteTimeout + 1s);
+  fail_child_link();
+  common.live_neighbors = {};
+  forwarder.transmit_next(relay.get_time());
+  reverse_paths.remove_path(NodeId{9});
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_EQ(forwarder.get_queue().size(), 1U);
+  mesh.run_for(kNoRouteTimeout);
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_TRUE(forwarder.get_queue().empty());
+}
+
+TEST_F(ForwarderTest, RetryReplacesItsDelayedOriginal) {
+  const auto send_segment = [this](SegmentType type, std::uint16_t counter, std::uint8_t sequence,
+                                   PacketKind kind = PacketKind::kUpward) {
+    const UpHeader header{.type = type, .counter = counter, .sequence_bits = sequence};
+    forwarder.send_packet(kind, kMeshPumpId, seal_up_segment(mesh.crypto, {}, header, {}, {}));
+  };
+  send_segment(SegmentType::kUpApplication, 1, 7);
+  send_segment(SegmentType::kProbe, 3, 7);
+  mesh.run_for(2s);
+  send_segment(SegmentType::kUpApplication, 4, 8);
+  send_segment(SegmentType::kUpApplication, 5, 7, PacketKind::kDiscardable);
+  send_segment(SegmentType::kProbe, 2, 7);
+  send_segment(SegmentType::kProbe, 6, 7);
+  std::vector<std::uint16_t> counters;
+  for (const QueuedPacket& queued : forwarder.get_queue()) {
+    counters.push_back(parse_up_header(queued.packet.body).value().counter);
+    EXPECT_EQ(queued.packet.kind, PacketKind::kUpward);
+  }
+  EXPECT_EQ(counters, (std::vector<std::uint16_t>{5, 6, 4, 2}));
+}
+
 TEST_F(ForwarderTest, PacketThatMayWaitInACycleIgnoresBackpressure) {
   queue_packets(2);
+  forwarder.transmit_next(relay.get_time());
+  forwarder.handle_transmit_result(&child, {.status = TransmitStatus::kReceiverBusy});
   mesh.run_for(4s);
   forwarder.transmit_next(relay.get_time());
   ASSERT_FALSE(links.transmitter.is_idle());

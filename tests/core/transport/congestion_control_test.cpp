@@ -215,6 +215,16 @@ TEST_F(DemandMeterTest, LightPumpRequestsPacingFromNearPumpsWhileItIsLate) {
   EXPECT_THAT(environment.path.history, testing::SizeIs(1));
 }
 
+TEST_F(DemandMeterTest, PacingRequestIsExpeditedAndWaitsForRoomInTheQueue) {
+  environment.path.settings.has_capacity = false;
+  measure_workload({10, 1, false, 1min});
+  environment.path.settings.has_capacity = true;
+  environment.now += 1s;
+  meter.get_feedback();
+  ASSERT_THAT(environment.path.history, testing::SizeIs(1));
+  EXPECT_EQ(environment.path.history[0].priority, SegmentPriority::kExpedited);
+}
+
 TEST_F(DemandMeterTest, PacingGrowsWhileRequestsContinueAndEndsWithoutThem) {
   const auto first_interval = measure_workload({300, 1, false, 1min}).interval;
   environment.now += 5s;
