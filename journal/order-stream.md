@@ -47,12 +47,16 @@ Shorter request timeouts, and fewer orders in a burst, were worse.
 | Chain of 40 nodes, 150 uncompacted orders of 50 ids | 85 to 87 | **55 to 71** |
 | Line, 300 uncompacted orders of one id | 83 to 84 | **54 to 62** |
 | Chain of 200 nodes, the full log, on a build just before the kept one | Not run | **56 to 86** |
+| Grid with receivers always on, 65,536 ids of 300 revocations | Not run | **53 to 76** |
+| Strip of 239 hops, a healthy rotation with 1,000 ids, which is no stream | Not run | 18 |
 
 ## What remains
 
 - A stream carries about 11 chunks a second, where the count allows 40. Three nodes in five still relay each burst, and every copy occupies all their neighbours.
 - A hop takes about 0.15 s. While a node applies an order, copies of the last burst fill its receive queue, and it loses the next order's head.
 - Small orders pass at 4 to 8 a second. A node verifies a whole burst before it relays or answers, because it has no RAM to hold one.
+- In a grid, repairs can take more air than the flood: 68,000 requests beside 59,000 broadcasts in one run.
+- In `--random 22000055`, one node of a yard that lacks a full log fetches it by unicast amid other faults, and adopts after about 100 s. It was not traced further.
 - A chain has links of 8 dB without an alternative, and each loss burst on any link stops everything behind it.
 
 A buffer of one group, which would allow relaying before the checks and keeping chunks after a gap, needs 1 KB of RAM. It was not tried.

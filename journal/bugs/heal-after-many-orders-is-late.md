@@ -68,6 +68,6 @@ None met the deadline, and two seeds do not separate a gain from chance, so none
 
 **Resolved** by sending less: [packed orders and earlier compaction](../revocation-state-that-does-not-age.md) leave 10 orders of the 150.
 Six seeds need 32 to 52 s. The line's throughput is unchanged, so orders that no authority compacts, such as those that 0.3.0 signed,
-are as slow as above.
+were as slow as above. [Streams](../order-stream.md) bring them to 55 to 71 s, which is still **open**.
 
 **Test.** `CatchUpDeadlineTest.LineHealsInTimeAfterManyLargeOrders`.

@@ -17,34 +17,41 @@ FaultScenario make_partitioned_scenario(std::uint32_t column_count, std::uint32_
   return scenario;
 }
 
-/// Expects that each node of the partition adopts one key after the heal, and in time.
-void expect_one_timely_adoption(FaultScenario scenario, std::uint32_t revoked_count) {
-  const auto node_count = static_cast<std::uint32_t>(scenario.field.nodes.size());
-  scenario.history = {revoked_count, 8};
-  scenario.add_event(0s, Action::kRestart, make_id_range(3, node_count)).disk = DiskMode::kEmpty;
+/// Heals the partition. Expects that nodes 3 to `node_count` then adopt the pump's epoch in time,
+/// and no key of an earlier one.
+void expect_timely_adoption(FaultScenario scenario, std::uint32_t node_count) {
   scenario.add_event(kHealTime, Action::kHeal);
   FaultMesh mesh(scenario);
   mesh.expect_no_violation();
   for (const NodeId id : make_id_range(3, node_count)) {
-    EXPECT_LT(mesh.find_adoption_time(id, revoked_count), kHealTime + 60s) << to_underlying(id);
-    EXPECT_EQ(mesh.find_adoption_time(id, 1), mesh.find_adoption_time(id, revoked_count))
-        << "node " << to_underlying(id) << " has adopted the key of an intermediate state";
+    const std::vector<HistoryEvent> events = mesh.find_events(EventType::kEpoch, id);
+    const auto adoption = std::ranges::upper_bound(events, kHealTime, {}, &HistoryEvent::time);
+    ASSERT_NE(adoption, events.end()) << "node " << to_underlying(id);
+    ASSERT_EQ(adoption->value, mesh.get_epoch(kPump)) << "node " << to_underlying(id);
+    ASSERT_LT(adoption->time, kHealTime + 60s) << "node " << to_underlying(id);
   }
 }
 
+void expect_timely_fetch(FaultScenario scenario, std::uint32_t revoked_count) {
+  const auto node_count = static_cast<std::uint32_t>(scenario.field.nodes.size());
+  scenario.history = {revoked_count, 8};
+  scenario.add_event(0s, Action::kRestart, make_id_range(3, node_count)).disk = DiskMode::kEmpty;
+  expect_timely_adoption(scenario, node_count);
+}
+
 TEST(OrderStreamTest, StripFetchesAFullLogWithoutIntermediateKeys) {
-  expect_one_timely_adoption(make_partitioned_scenario(60, 2), kMaxRevokedCount);
+  expect_timely_fetch(make_partitioned_scenario(60, 2), kMaxRevokedCount);
 }
 
 TEST(OrderStreamTest, GridFetchesAFullLogWithoutIntermediateKeys) {
-  expect_one_timely_adoption(make_partitioned_scenario(12, 12), kMaxRevokedCount);
+  expect_timely_fetch(make_partitioned_scenario(12, 12), kMaxRevokedCount);
 }
 
 TEST(OrderStreamTest, YardFetchesALongLogWithoutIntermediateKeys) {
   FaultScenario scenario = make_partitioned_scenario(10, 10);
   for (FieldNode& node : scenario.field.nodes)
     node.position = {node.position.x_m / 5, node.position.y_m / 5};
-  expect_one_timely_adoption(scenario, 40'000);
+  expect_timely_fetch(scenario, 40'000);
 }
 
 TEST(OrderStreamTest, ChainHealsInTimeAfterManyDutyOrders) {
@@ -56,10 +63,7 @@ TEST(OrderStreamTest, ChainHealsInTimeAfterManyDutyOrders) {
     scenario.add_revocation(time += 1s, {id}, {kPump});
     scenario.events.back().uses_duty_key = true;
   }
-  scenario.add_event(kHealTime, Action::kHeal);
-  FaultMesh mesh(scenario);
-  mesh.expect_no_violation();
-  EXPECT_LT(mesh.find_adoption_time(NodeId{200}, mesh.get_epoch(kPump)), kHealTime + 60s);
+  expect_timely_adoption(scenario, 200);
 }
 
 }  // namespace
