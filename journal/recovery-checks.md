@@ -26,7 +26,8 @@ The rate before the first event includes the cold start, and the lasting faults 
 | **Thieves are switched off when all else is complete** | 5.2 | 3 |
 
 Two of those three had a backlog that trickled over a link too weak to count as usable, and in the third one node probed such a link. The first case is now exempt, and 30 frames a second are allowed for the second.
-An update that still spreads is exempt too. A storm that only attacks sustain is not seen.
+An update that still spreads is exempt too. After a forged acknowledgement, nodes ask for confirmations for 10 minutes by design. That gave seed 24000035 a ratio of 1.8, so an attack adds one frame a second and node to the allowance.
+A storm that only attacks sustain is not seen, nor is one that starts after a quiet minute of the drain.
 
 Both checks fail on injected faults in `recovery_checks_test.cpp`, and on [the product](bugs/blackout-of-many-pumps.md).
 

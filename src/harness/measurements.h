@@ -60,6 +60,8 @@ struct FrameRates {
   double measured_per_s = 0;
   /// In a run without the faults that have ended.
   double undisturbed_per_s = 0;
+  /// An excess up to this is no storm, however low the undisturbed rate is.
+  double allowance_per_s = 0;
 };
 
 struct Measurements {

@@ -10,8 +10,6 @@ namespace {
 /// From an order, or from the last fault, until every pump must have its final answer.
 constexpr Duration kLockoutLimit = 120s;
 constexpr double kMaxFrameRateRatio = 1.5;
-/// What one node sends while it probes a weak link, which it does in only some minutes.
-constexpr double kProbeFramesPerS = 30;
 
 /// Returns since when in `phase` a final answer is possible, or kMaxTime: every device that no
 /// order has revoked is active and in one component, which holds every order.
@@ -152,7 +150,7 @@ bool are_lockouts_answered(const Evidence& evidence, std::span<const LockoutAnsw
 
 bool is_frame_rate_restored(const FrameRates& rates) {
   return rates.measured_per_s <= std::max(kMaxFrameRateRatio * rates.undisturbed_per_s,
-                                          rates.undisturbed_per_s + kProbeFramesPerS);
+                                          rates.undisturbed_per_s + rates.allowance_per_s);
 }
 
 void check_frame_rate(const Evidence& evidence, const FrameRates& rates,

@@ -11,6 +11,18 @@ constexpr Duration kUndisturbedWarmup = 20s;
 /// The end of the interval that it measures.
 constexpr Duration kUndisturbedDuration = 240s;
 
+/// What one node sends while it probes a weak link, which it does in only some minutes.
+constexpr double kProbeFramesPerS = 30;
+/// What each node adds while it asks for confirmations, for 10 minutes after a forged frame.
+constexpr double kConfirmationFramesPerS = 1;
+
+double compute_allowance_per_s(const ScenarioRun& run) {
+  const bool has_attack =
+      std::ranges::any_of(run.get_steps(), [](const Step& step) { return !step.attacks.empty(); });
+  return kProbeFramesPerS +
+         (has_attack ? kConfirmationFramesPerS * run.get_field().get_node_count() : 0);
+}
+
 /// Returns the mean between the samples that are nearest to the interval before `time`.
 double measure_frame_rate(std::span<const RadioSample> samples, ScenarioTime time) {
   const auto find_sample = [&](ScenarioTime limit) {
@@ -129,7 +141,8 @@ std::optional<FrameRates> FrameRateMonitor::measure_rates(ScenarioTime now) {
         measure_frame_rate(simulate_(make_undisturbed_scenario(run_, has_traffic)), kMaxTime);
   }
   const ScenarioTime time = std::min(now, deadline_);
-  const FrameRates rates{time, measure_frame_rate(samples_, time), *undisturbed_rate_};
+  const FrameRates rates{time, measure_frame_rate(samples_, time), *undisturbed_rate_,
+                         compute_allowance_per_s(run_)};
   if (now < deadline_ && !is_frame_rate_restored(rates)) return std::nullopt;
   return rates;
 }
