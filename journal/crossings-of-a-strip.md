@@ -39,6 +39,19 @@ The checks are those of 0.4.0.
 
 The other changes were not measured apart. A new handshake at a new boot tag was harmful: the tag can arrive after a reply of that very boot, and then ended a good session.
 
+These cases were not chosen because they fail. All but the first include the changes for overload.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 16 fresh strips, with an early subset of the changes, after which two were traced: late runs; late messages | 4; 414 | 3; 330 |
+| 150 fresh seeds from 9,200,000: runs with a late message | 1 | 0 |
+| The same: runs with another violation | 9200090 (`frame_rate`), 9200140 | 9200113 and 9200122 (`frame_rate`), 9200128 (`routing_loop`), 9200140 |
+| The same: geometric mean of the reading p99 | 25.4 s | 24.9 s |
+| `synchronized_failover` with 1,600 nodes, 2 seeds: reading p99 | 65.3 and 65.2 s | 65.8 and 64.9 s |
+
+9200113, 9200122 and 9200128 passed again after later changes of the link layer, and were not traced. 9200140, a yard under short bursts of interference, misses adoptions in both builds.
+So few seeds cannot show the rate of late scenarios. Strips alone keep it far above the goal of 10 in 20,000.
+
 ## Why no session resumes without a round trip
 
 In the traces, the late controllers had never completed a handshake, or their pump had lost its disk or its pending handshakes. No stored secret exists in those cases, so resumption would not have helped.
