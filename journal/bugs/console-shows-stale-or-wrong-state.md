@@ -22,7 +22,8 @@ The chart's margin was fixed, and the farm was searched only without a local mat
 - The notice names programs and codecs, takes 7 lines at most, and its details refresh. A pump without programs says that it inherits none.
 - The chart's margin follows its labels, and a search always lists other pumps' matches.
 
-**Cost.** At first a silent controller's closed valve was unknown only after 5 minutes in Whole farm, and one that was never heard was missing. Now the status lists the first from 130 s on,
-and the second from 130 s after the pump's start (`ContactAgeTest`). So each controller of a silent area is transmitted twice, once in each list.
+**Cost.** A silent controller's closed valve is unknown after 130 s in its pump's console, but only after 5 minutes in Whole farm. Listing it in the status from 130 s on was built and withdrawn:
+`FewFrequentSendersAreNotSlowedAfterBothPumpsWerePaused` then had 87.8 frames a second against 52.6 undisturbed, which `frame_rate` refuses. Why it costs so many was not traced.
+`ContactAgeTest` has the expected failure. The status does list the controllers that were never heard, from 130 s after the pump's start.
 
 **Test.** `console/test_console_{staleness,programs,farm,coverage}.py`, `test_console_closes_a_block_at_a_standby` and `test_chart_shows_long_value_labels_whole`.

@@ -36,8 +36,7 @@ PumpStatus build_pump_status(PumpTransport& transport, const PumpContext& contex
     ++status.controller_count;
     if (image_serial != 0)
       ++status.firmware.counts.at(classify_firmware_report(image_serial, controller.firmware));
-    const WallTime::duration silence = now - controller.last_seen_at;
-    if (silence > kStatusSilenceTime)
+    if (now - controller.last_seen_at > kStatusSilenceTime)
       status.silent_controllers.push_back(
           TableEntry::make_unconfirmed(id, controller.last_seen_at));
     if (is_battery_low(controller.battery_percent))
@@ -45,13 +44,8 @@ PumpStatus build_pump_status(PumpTransport& transport, const PumpContext& contex
 
     // Most valves are closed and have no command, which takes no access to the store to tell.
     const ControllerRecord& record = sessions.at(id).get_record().value();
-    if (!record.valve.opening && !record.is_valve_in_doubt &&
-        controller.queued_command_count == 0) {
-      // The reader adds `silent_controllers`, so that the status has each of them only once.
-      if (silence >= kMaxValveSilence && silence <= kStatusSilenceTime)
-        status.unknown_valves.push_back({id});
+    if (!record.valve.opening && !record.is_valve_in_doubt && controller.queued_command_count == 0)
       continue;
-    }
     ValveState valve{ValvePosition::kUnknown};
     if (!record.is_valve_in_doubt) try_store_access([&] { valve = transport.get_valve_state(id); });
     if (valve.position == ValvePosition::kOpen && valve.closes_at) {
