@@ -9,13 +9,16 @@ namespace {
 
 constexpr std::size_t kScopeSize = kLandmarkCount + kNearPumpCount;
 
+bool has_slot(const Route& route) { return route.is_reachable() || route.scope.holds_slot; }
+
 Proximity compute_proximity(const RouteTable& table, NodeId last_landmark, NodeId pump_id,
                             int cost) {
   if (pump_id <= last_landmark) return Proximity::kClose;
   std::size_t cheaper_count = 0;
   for (const Route& other : table.get_routes()) {
-    if (other.is_reachable() && other.pump_id > last_landmark &&
-        std::pair<int, NodeId>(other.cost, other.pump_id) < std::pair(cost, pump_id))
+    const int other_cost = other.is_reachable() ? other.cost : other.scope.last_rank;
+    if (has_slot(other) && other.pump_id > last_landmark &&
+        std::pair(other_cost, other.pump_id) < std::pair(cost, pump_id))
       ++cheaper_count;
   }
   if (cheaper_count <= kNearPumpCount / 2) return Proximity::kClose;
@@ -36,7 +39,7 @@ NodeId find_last_landmark(const RouteTable& table) {
   for (std::size_t count = 0; count < kLandmarkCount; ++count) {
     std::optional<NodeId> next_id;
     for (const Route& route : table.get_routes()) {
-      if (route.is_reachable() && route.pump_id > last_id && (!next_id || route.pump_id < *next_id))
+      if (has_slot(route) && route.pump_id > last_id && (!next_id || route.pump_id < *next_id))
         next_id = route.pump_id;
     }
     last_id = next_id.value_or(last_id);
@@ -62,7 +65,7 @@ void update_proximities(RouteTable& table) {
 }
 
 bool is_near(const RouteTable& table, NodeId pump_id, int cost) {
-  return !is_scope_limited(table) ||
+  return std::cmp_less(std::ranges::count_if(table.get_routes(), has_slot), kScopeSize) ||
          compute_proximity(table, find_last_landmark(table), pump_id, cost) != Proximity::kFar;
 }
 

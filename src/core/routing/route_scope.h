@@ -40,7 +40,12 @@ struct RouteScope {
   bool has_new_search : 1 = false;
   /// The route was close when it was last lost, so it returns without a search.
   bool was_close : 1 = false;
+  /// The route was lost recently, and still counts among the near ones or the landmarks. Otherwise
+  /// each failed pump would bring the next one into scope, just ahead of that one's withdrawal.
+  bool holds_slot : 1 = false;
   bool is_keep_request_due = false;
+  /// The route's rank when it was last reachable, if it ever was.
+  Cost last_rank = kInfiniteCost;
   /// Other nodes use the route, or have asked for it.
   CoarseInstant demanded_until{};
   /// The node itself needs the route.
@@ -58,12 +63,13 @@ struct RouteScope {
   }
 };
 
-/// Returns the highest id of a landmark, or kNoNode if no route is reachable.
+/// Returns the highest id of a landmark, or kNoNode if there is none.
 NodeId find_last_landmark(const RouteTable& table);
 void update_proximities(RouteTable& table);
 /// True if a route to `pump_id` at `cost` would be a landmark's or among the near ones.
 bool is_near(const RouteTable& table, NodeId pump_id, int cost);
-/// False if every node of the mesh advertises all its routes, so that a search cannot find one.
+/// False if every node of the mesh advertises all its routes, so that a search cannot find one,
+/// or will do so once the slots of the lost routes are free.
 bool is_scope_limited(const RouteTable& table);
 
 }  // namespace fieldmesh

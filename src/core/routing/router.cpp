@@ -294,6 +294,7 @@ void Router::update_route(Route& route) {
   const RouteSequence previous_sequence = route.distance.get_sequence();
   const NeighborIndex previous_next_hop = route.next_hop;
   table_.select_next_hop(route);
+  if (route.is_reachable()) route.scope.last_rank = route.distance.get_rank();
   if (&route == &get_home_route())
     monitor_.set_uplink(route.is_reachable() ? std::optional(route.next_hop) : std::nullopt);
   if (route.is_reachable() && (!was_reachable || route.next_hop != previous_next_hop) &&

@@ -20,6 +20,14 @@ static_assert((kMaxHopCount + 1) * kSearchLifetimePerHop <= seconds(kMaxAdvertDe
 
 /// A close pump that is lost has usually failed, and otherwise returns without a search.
 constexpr seconds kClosePumpSearchDelay = 30s;
+/// A search of the whole mesh cannot be recalled, and gives every node the route when the pump
+/// returns. So one for a lost route first reaches only this many hops beyond that route.
+constexpr int kLostRouteExtraRadius = 2;
+/// That lasts until a withdrawal would have arrived, and far longer after one.
+constexpr seconds kWideSearchDelay = 30s;
+constexpr seconds kWithdrawnWideSearchDelay = 10min;
+/// The withdrawals after a failure of many pumps end within this time.
+constexpr seconds kSlotHoldTime = 2min;
 /// Two keep requests fit in kActivityTimeout. A relay passes on one in half this time.
 constexpr seconds kKeepRequestInterval = 40s;
 
@@ -28,6 +36,18 @@ constexpr seconds get_search_lifetime(int radius) { return (radius + 1) * kSearc
 /// A smaller extension waits for an ordinary beacon.
 constexpr bool is_search_new(seconds lifetime, seconds remaining) {
   return lifetime > 2 * remaining;
+}
+
+/// Returns when the search for `route` may reach beyond its last path.
+Instant get_wide_search_time(const RouteTable& table, const Route& route) {
+  if (route.scope.last_rank == kInfiniteCost) return {};
+  // Stale routes can hide its own withdrawal for a minute.
+  const auto is_newly_withdrawn = [](const Route& other) {
+    return other.is_withdrawn() && other.scope.holds_slot;
+  };
+  const bool has_failed =
+      route.is_withdrawn() || std::ranges::any_of(table.get_routes(), is_newly_withdrawn);
+  return route.lost_at + (has_failed ? kWithdrawnWideSearchDelay : kWideSearchDelay);
 }
 
 }  // namespace
@@ -157,6 +177,7 @@ void Router::update_scope(Route& route) {
   const Instant now = environment_.get_time();
   RouteScope& scope = route.scope;
   const bool was_close = scope.proximity == Proximity::kClose;
+  scope.holds_slot = !route.is_reachable() && scope.proximity != Proximity::kFar;
   update_proximities(table_);
   maintain_at_ = {};
   scope.was_close = was_close;
@@ -178,6 +199,11 @@ void Router::maintain_required_routes(Instant now) {
   const bool is_limited = is_scope_limited(table_);
   for (Route& route : table_.get_routes()) {
     RouteScope& scope = route.scope;
+    if (scope.holds_slot) {
+      const Instant release_at = route.lost_at + kSlotHoldTime;
+      scope.holds_slot = now < release_at;
+      if (scope.holds_slot) maintain_at_ = std::min(maintain_at_, release_at);
+    }
     const bool is_home = route.active_until == kNever;
     if (!is_home && now >= scope.required_until) {
       scope.search_starts_at = {};
@@ -190,10 +216,15 @@ void Router::maintain_required_routes(Instant now) {
       if (scope.search_starts_at == CoarseInstant{})
         scope.search_starts_at = to_coarse_instant(now);
       maintain_at_ = std::min(maintain_at_, now + kKeepRequestInterval);
+      int max_radius = kMaxHopCount;
+      if (const Instant wide_at = get_wide_search_time(table_, route); now < wide_at) {
+        max_radius = scope.last_rank / kUnitCost + kLostRouteExtraRadius;
+        maintain_at_ = std::min(maintain_at_, wide_at);
+      }
       for (const auto& [start, radius] : kSearchStages) {
         const Instant starts_at = scope.search_starts_at + start;
         if (now >= starts_at) {
-          extend_search(route, get_search_lifetime(radius));
+          extend_search(route, get_search_lifetime(std::min(radius, max_radius)));
         } else {
           maintain_at_ = std::min(maintain_at_, starts_at);
         }

@@ -20,7 +20,7 @@ OVERLOAD_SEED = 21000022
 LOCKOUT_LIMIT_S = 120
 
 
-@mark_known_issue("the searches for failed pumps fill every route table when the pumps return")
+@mark_known_issue("the searches for close pumps overlap, and keep the route tables full")
 def test_frame_rate_returns_after_a_blackout_of_many_pumps(bin_directory, tmp_path):
     path = write_scenario(tmp_path, BLACKOUT_SCENARIO)
     for seed in range(1, 4):

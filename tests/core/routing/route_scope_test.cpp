@@ -149,6 +149,24 @@ TEST_F(RouteScopeTest, WithdrawnClosePumpIsNotSearchedFor) {
   EXPECT_EQ(collect_adverts(90s).at(kMeshPumpId).search_seconds, 0);
 }
 
+TEST_F(RouteScopeTest, SearchForALostRouteStaysNearItWhileOtherPumpsFail) {
+  advertise_route(parent, relay, 0, kInfiniteCost, NodeId{kFirstOtherPump + 5});
+  advertise_route(parent, relay, 11 * kParentRank, 11 * kParentRank, kUnknownPumpId);
+  advertise_route(parent, relay, kParentRank, kInfiniteCost);
+  const int search_seconds = collect_adverts(90s).at(kMeshPumpId).search_seconds;
+  EXPECT_GT(search_seconds, 0);
+  EXPECT_LT(search_seconds, 100);
+  // Without further failures, the pump may just be behind a long detour.
+  EXPECT_GT(collect_adverts(80s).at(kMeshPumpId).search_seconds, 1000);
+}
+
+TEST_F(RouteScopeTest, FarRouteTakesTheSlotOfAFailedPumpOnlyAfterTheWithdrawals) {
+  for (const std::uint32_t index : {4, 5})
+    advertise_route(parent, relay, 0, kInfiniteCost, NodeId{kFirstOtherPump + index});
+  EXPECT_THAT(collect_adverts(100s), Not(Contains(Key(kFarPumpId))));
+  EXPECT_NE(collect_adverts(60s).at(kFarPumpId).cost, kInfiniteCost);
+}
+
 TEST(RouteAdvertDetail, SurvivesTheCodec) {
   const RouteAdverts adverts(std::array{
       RouteAdvert{.pump_id = kFarPumpId, .cost = 1, .boot_tag = BootTag{7}, .is_in_use = true},
