@@ -52,6 +52,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [How a pump's statement reaches the others](overlay-records.md)
 - [Aggregated confirmations](aggregated-confirmations.md)
 - [The authority runs the node's code before it signs](node-model.md)
+- [A backlog of orders travels as a stream](order-stream.md)
 
 ## Radio, links and battery
 
@@ -90,6 +91,7 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [Removing the routes to a failed pump](route-withdrawal.md)
 - [The air around a pump](air-around-a-pump.md)
 - [Routing under the district's load](air-for-traffic.md)
+- [The crossings of a congested strip](crossings-of-a-strip.md)
 
 ## Readings, valves and failover
 
@@ -158,3 +160,5 @@ the [manual](../README.md#documentation) describes today's. A `.patch` beside an
 - [Which known issues are limits](limits-review.md)
 - [Tests that the redesign of readings and valves retired](retired-tests.md)
 - [Earlier bugs' scripts after the redesign](reproductions-after-the-redesign.md)
+- [Checks of the recovery, and random scenarios at the limits](recovery-checks.md)
+- [The random campaign at the limits](campaign-at-the-limits.md)

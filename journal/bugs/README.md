@@ -21,10 +21,12 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [`backup` failed on a read-only disk after a crash](backup-of-read-only-disk.md)
 - [Backups and order files could not be written to NTFS](backup-on-ntfs.md)
 - [A restore forgot revocations from before the backup](backup-without-orders.md)
+- [After a blackout of more than 32 pumps, the routes keep the mesh busy (open)](blackout-of-many-pumps.md)
 - [The close of a block omitted a replaced device that still ran](block-close-omits-replaced-device.md)
 - [A borrower's commands stayed queued after the loan](borrower-keeps-commands.md)
 - [A borrower's open ran after the lender's later close](borrowers-open-after-lenders-close.md)
 - [The bridge stayed down on a full disk](bridge-down-on-full-disk.md)
+- [The bridge's hour began again with each start of the station](bridge-hour-restarts.md)
 - [Any broker user can publish readings, and four minor faults](broker-user-publishes-readings.md)
 - [Bugs found while writing the named fault tests](bugs-named-tests.md)
 - [Bugs that the random campaign and the full-load runs found](bugs-random-campaign.md)
@@ -40,6 +42,8 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [The harness's checks hid lost readings](checks-hid-lost-readings.md)
 - [A restart of the station ended `clock_wrong`](clock-alarm-lost-on-restart.md)
 - [The check of a clock sample doubled the late messages of strips](clock-sample-delays-first-readings.md)
+- [A step of the clock changed the age of every contact](clock-step-changes-contact-ages.md)
+- [A step of a standby's clock dropped its close](clock-step-drops-standby-close.md)
 - [Setting the clock ended the loss alarms](clock-step-ends-loss-alarms.md)
 - [A step back of the clock extended `expires_us`](clock-step-extends-expiry.md)
 - [A step back of the pump's clock hid `overdue`](clock-step-hides-overdue.md)
@@ -51,6 +55,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [`closes_us` was too early](closing-time-too-early.md)
 - [`cluster down` left the nodes running on a full disk](cluster-down-on-a-full-disk.md)
 - [`cluster station` served a pump that had been replaced](cluster-selects-replaced-pump.md)
+- [`cluster up` counted a stopped node as running](cluster-up-counts-stopped-node.md)
 - [A degenerate codec file blocks the station](codec-file-blocks-station.md)
 - [A command for another pump's controller stayed queued](command-for-foreign-controller-stays-queued.md)
 - [A command stayed `stored` for good](command-stays-stored.md)
@@ -70,6 +75,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A second click on Close missed another client's open](console-second-close-is-duplicate.md)
 - [The console let an open run after a later close](console-sends-withdrawn-open.md)
 - [The console shows stale or wrong state](console-shows-stale-or-wrong-state.md)
+- [An extreme time in `contacts.json` overflowed](contact-file-overflows.md)
 - [`inbox --after` skipped messages of a controller that had lost its disk](controller-cursor-after-lost-disk.md)
 - [A controller's socket once refused connections](controller-socket-refused-once.md)
 - [A power loss took the database of a pump that had started from a copy](copied-directory-is-not-synced.md)
@@ -90,6 +96,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [One damaged page stopped the readings of all controllers](damaged-page-stops-all-readings.md)
 - [One damaged page stopped every close, or ended the daemon](damaged-page-stops-close.md)
 - [A damaged position made readers skip messages](damaged-position-skips-readings.md)
+- [A flipped bit changed a program, a run or an auxiliary row unnoticed](damaged-program-runs.md)
 - [One bit of a controller's record took the pump's key](damaged-record-takes-pumps-key.md)
 - [A valve command read freed memory](dangling-method-reference.md)
 - [Dead valves delayed the rest of their block](dead-valves-delay-block.md)
@@ -103,6 +110,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [The loss of a log's whole newest page was not reported](destroyed-newest-page.md)
 - [A short pump outage hid a low battery and `key_contested`](device-report-lost.md)
 - [A downgrade misread new records](downgrade-misreads-new-records.md)
+- [An order that drops a standby left its close undelivered](dropped-standby-strands-close.md)
 - [A run that watered nothing is complete](dry-run-is-complete.md)
 - [Two late datagrams stopped a node's transmitter](duplicate-datagram-stops-transmitter.md)
 - [Four faults around duty keys](duty-key-bookkeeping.md)
@@ -118,12 +126,15 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [An empty `--output` wrote the identities into the current directory](empty-output-directory.md)
 - [`provision -o ''` wrote secret identities into the current directory](empty-path-option.md)
 - [An empty pump served a thief in a farm's first 7 days, and so did one with only revoked controllers](empty-pump-always-waits.md)
+- [After a pump had started empty, no pump excused a dead one](empty-pump-never-excuses-dead-pump.md)
 - [A pump with an empty disk said "Yes" before it learned of a spare](empty-pump-says-yes-too-early.md)
 - [A pump with an empty or rolled-back disk served a thief](empty-pump-serves-thief.md)
 - [With over 32 pumps, routes to dead ones counted to infinity](evicted-route-counts-to-infinity.md)
 - [A controller's inbox lost valve commands at a restart](evicted-valve-commands.md)
 - [The example device never got past a lost message](example-never-passes-inbox-gap.md)
+- [Expedited packets were the slowest under overload](expedited-packets-are-slowest.md)
 - [An incremental export skipped readings after a restore](export-after-restore-skips-readings.md)
+- [A merged export decoded some rows with an outdated codec](export-mixes-outdated-codec.md)
 - [An export by site and time took minutes after a controller had moved](export-of-former-site-hangs.md)
 - [`export --after` gave an SQL error on a pruned backup of 0.2.0](export-of-pruned-released-backup.md)
 - [`export` refused the backups of both releases](export-refuses-released-backup.md)
@@ -167,6 +178,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A gap remained after its readings had arrived](gap-remains-after-refill.md)
 - [A group command succeeded while a valve stayed open](group-command-misses-valves.md)
 - [A close was dropped as a duplicate of a block's command](group-request-id-collision.md)
+- [A controller in a failover confirmed only with its next reading](guest-confirms-late.md)
 - [A controller of another pump withheld a pump's result](guest-withholds-a-result.md)
 - [A heal after many large orders misses its 60 s](heal-after-many-orders-is-late.md)
 - [The table of heard devices dropped ids in silence](heard-device-limit.md)
@@ -174,7 +186,9 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A pump below its reserve called a running open `cancelled`](held-record-cancels-open.md)
 - [A moved controller's first hello was discarded by relays](hello-discardable-after-a-move.md)
 - [Relays dropped the hello of a restarted controller as a duplicate](hello-dropped-as-duplicate.md)
+- [The limit on open valves counted wrongly](host-boot-counts-ended-opens.md)
 - [The API refused a long header line and accepted unknown parameters](http-limits-and-parameters.md)
+- [HTTP requests could take all of the node's connections](http-requests-take-all-connections.md)
 - [An identity for another pump that is installed at the upgrade copies the log](identity-change-at-upgrade.md)
 - [An unused route could stay on a cycle](idle-route-cycle.md)
 - [`submit` succeeded for a return that the nodes ignored](ignored-return-succeeds.md)
@@ -210,12 +224,14 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Late answers, shifted times and lost evidence around `lockout`](lockout-minor-answers.md)
 - [`lockout` printed a JSON exception for a daemon of 0.2.0](lockout-of-older-daemon.md)
 - ["Yes" while a controller still obeyed a revoked pump](lockout-omits-device.md)
+- [A long lockout question could challenge two groups of pumps in turn for ever](lockout-question-never-ends.md)
 - [A lockout test cut the farm before every pump had seen it](lockout-test-cuts-too-early.md)
 - [Wrong lockout answers from old tables and old disks](lockout-wrong-answers.md)
 - [`lost_messages_total` could decrease](lost-messages-counter-decreases.md)
 - [The fail-safe missed a lost pump disk](lost-pump-disk-leaves-valve-open.md)
 - [A position stayed unknown for a minute after an applied command](lost-query-delays-position.md)
 - [Lost readings had no gap, or too small a count](lost-readings-without-gap.md)
+- [A battery at exactly 20% was low in one view and not in the others](low-battery-has-two-thresholds.md)
 - [A low or failing disk stopped handshakes, and with them commands](low-disk-stops-commands.md)
 - [Four malformed requests got a wrong answer](malformed-requests-accepted.md)
 - [A request without backoff slots aborted the sanitizer build of the medium](medium-backoff-clamp.md)
@@ -228,6 +244,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A missing site list stopped the packaged station](missing-site-list-stops-station.md)
 - [A mistaken `replace` could not be withdrawn](mistaken-replacement.md)
 - [A move copied old readings to another pump](move-copies-old-readings.md)
+- [A move started an image that was activated for another pump](move-starts-image.md)
 - [`--moved-at` changed the dates of other sites' moves](moved-at-redates-other-moves.md)
 - [A backlog on a narrow link blocked MQTT commands](mqtt-backlog-blocks-close.md)
 - [A large MQTT response ended the connection](mqtt-large-response-ends-connection.md)
@@ -249,6 +266,8 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A gap in the outbox cost a scan for each missing number](outbox-gap-scanned-for-each-number.md)
 - [The outbox held less than ten hours](outbox-short-of-ten-hours.md)
 - [An outdated authority's moves were ignored, or ended other moves](outdated-authority-moves.md)
+- [With over 32 dead pumps, `lockout` never said "All reachable"](over-32-dead-pumps-are-not-excused.md)
+- [An overloaded pump gives its lockout answer late (open)](overload-delays-lockout.md)
 - [An overloaded pump's retries starved keys and other pumps in a yard](overload-starves-yard.md)
 - [The refill of an overloaded pump outlasts its scenario](overloaded-pump-refills-late.md)
 - [States beyond the id limit wore out the flash](oversized-order-wears-flash.md)
@@ -257,15 +276,18 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Timeouts towards a dead pump started route checks towards its standby](owner-timeouts-check-standby.md)
 - [The package lacked the known issues, and had dead links](package-lacks-known-issues.md)
 - [The package's units broke a restore, and an upgrade started a stopped node](package-restore-and-upgrade.md)
+- [Backups of the package's layout had no site list](packaged-backup-lacks-site-list.md)
 - [Commands did not find the site list under the systemd units](packaged-site-list-not-found.md)
 - [Packets were lost at the front of a new key](packets-lost-at-the-key-front.md)
 - [A byte order mark became part of the passphrase](passphrase-file-with-byte-order-mark.md)
 - [A pause leaves water running, or comes late](pause-leaves-valve-open.md)
 - [An open that waited in a paused broker ran after its expiry](paused-broker-hides-wait.md)
 - [A paused pump dated an old contact as new](paused-pump-dates-old-contact-as-new.md)
+- [A pending setting undoes a later unset](pending-setting-undoes-unset.md)
 - [An original directory was taken for a restored copy](permissions-taken-for-restore.md)
 - [Concurrent pings made the daemon refuse closes](pings-refuse-closes.md)
 - [A POST ignored its query](post-ignores-query.md)
+- [Three power cuts or a vanished neighbour failed a good image](power-cuts-fail-image.md)
 - [Silent valves keep a program from opening the others](program-opens-one-at-a-time.md)
 - [A rerun of `provision` did not complete an interrupted run](provision-rerun.md)
 - [`prune` deleted readings that were seconds old](prune-deletes-new-readings.md)
@@ -293,12 +315,14 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A refill lost the send times of the oldest readings](refill-loses-oldest-send-times.md)
 - [A refill that had overtaken its audit ended without a gap](refill-overtakes-its-audit.md)
 - [Refilled readings lost their send times](refill-without-send-time.md)
+- [A refused cancellation ended all final keys](refused-delegation-ends-final-keys.md)
 - [A refused or failed message could be delivered](refused-message-delivered.md)
 - [A valve stayed open on a controller that could not store an order](refused-order-keeps-valve-open.md)
 - [Later readings overtook one that the broker refused](refused-reading-is-overtaken.md)
 - [An open that a relay held ran after it was withdrawn](relay-holds-withdrawn-open.md)
 - [From an office, an open yielded to a close that had already ended](remote-open-yields-to-finished-close.md)
 - [A removed route was never retracted](removed-route-not-retracted.md)
+- [A repeated command omitted what its lost output had carried](repeated-command-omits-pending-orders.md)
 - [A repeated table closed every valve after a recovery](repeated-table-skips-versions.md)
 - [A replayed hello spoiled a handshake](replayed-hello-spoils-handshake.md)
 - [A closed valve stayed `open` after a duplicate hello](replayed-hello-stops-valve-query.md)
@@ -306,6 +330,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [One route request exhausted a pump's sequence counter](request-exhausts-sequence.md)
 - [A controller forgot its only request id](request-id-forgotten.md)
 - [A route request turned the relays around](request-turns-relays-around.md)
+- [A simulation said that each pump needs 180 neighbours](required-neighbors-count-a-rotation.md)
 - [A restart before the first refill made a cursor skip readings](restart-before-refill-skips-readings.md)
 - [A controller's restart forgot which messages had been read](restart-forgets-read-messages.md)
 - [A restart made a waiting pump serve a withheld image](restart-releases-withheld-image.md)
@@ -315,10 +340,12 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A restore dropped programs and files, and ran under a station](restore-drops-programs-and-files.md)
 - [A second fault of an emptied pump hid an emptied controller's loss](restore-forgets-first-contact.md)
 - [A restore forgot revocations](restore-forgets-revocations.md)
+- [A restore forgot the ids of a void duty key](restore-forgets-void-duty-ids.md)
 - [One restore raises `readings_unverified` for new controllers](restore-raises-unverified-gaps.md)
 - [A restore delivered a message that had failed unsent](restore-revives-failed-message.md)
 - [A restore brought back programs that were all deleted](restore-revives-last-deleted-program.md)
 - [A restore rolled the site list back](restore-rolls-back-site-list.md)
+- [A restore for a downgrade wrote a `service.db` that 0.4.0 refuses](restore-upgrades-service-state.md)
 - [A restored authority revoked the wrong device](restored-authority-stale-records.md)
 - [A restored authority accepted an edited site list, and activated an outdated block](restored-authority-trusts-too-much.md)
 - [A restored controller's lost readings had no gap](restored-controller-hides-gap.md)
@@ -328,6 +355,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A restored database called an open `refused` although it had run](restored-database-refuses-open.md)
 - [Retention deleted unpublished readings](retention-deletes-unpublished.md)
 - [No `retire` event followed a refused order](retire-event-missing.md)
+- [Retired duty keys can leave no room for a revocation (open)](retired-keys-take-room.md)
 - [A retry was refused after the end of a loan](retry-refused-after-loan.md)
 - [`move --back` left a replacement on loan](return-skips-replacement.md)
 - [A return sent a reassigned controller to its former pump](return-to-former-pump.md)
@@ -337,6 +365,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A revoked borrower's evicted readings raised no alarm](revoked-borrower-without-gap.md)
 - [A revoked controller kept its valve open if its own epoch was not lower](revoked-controller-ahead-keeps-valve-open.md)
 - [Two revoked controllers confirmed a restored pump](revoked-nodes-confirm-restore.md)
+- [A program opens a valve that a standby has closed](rollback-hides-standby-close.md)
 - [A rollback to the end of a boot raised no alarm](rollback-to-stopped-copy-raises-no-alarm.md)
 - [`4.900` metres was read as 4.9](roster-ambiguous-period.md)
 - [Ordinary roster edits split a history, chose the wrong pump or were refused](roster-edits.md)
@@ -348,6 +377,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Removed routes delayed route requests](route-table-growth.md)
 - [Devices above a table's header were dropped](rows-above-the-header.md)
 - [A program opens a valve after a close](run-undoes-close.md)
+- [Runs hide or invent failures](runs-hide-or-invent-failures.md)
 - [Controllers never found a far pump](searches-and-routes-share-a-table.md)
 - [A restore of a later backup kept the programs of an earlier one](second-restore-keeps-older-programs.md)
 - [A second restore of `station.db` refused to start](second-restore-refuses-to-start.md)
@@ -371,6 +401,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Slow HTTP clients hung the station](slow-http-clients-block-station.md)
 - [Spares got the wrong pump, or blocked a lockout](spare-installation.md)
 - [A spare's leftover row overwrote the site that it had taken over](spare-row-overwrites-site.md)
+- [A spare at a revoked controller's site split its history](spare-splits-revoked-site.md)
 - [Spoofed key offers suppressed real ones](spoofed-offers.md)
 - [A stall after a restore was caused by the test's frame tap](stall-caused-by-frame-tap.md)
 - [A stalled export kept the daemon from starting with a new database](stalled-export-blocks-new-database.md)
@@ -382,6 +413,8 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A start is skipped, hidden or late](start-is-skipped.md)
 - [The station dropped the id of a cancel](station-drops-cancel-id.md)
 - [After a step back, a silent controller's coverage returned to the wrong clock](step-back-extends-silent-coverage.md)
+- [A step back of the clock hid readings from `/recovery`](step-back-hides-lost-readings.md)
+- [An orderly stop repeated an alarm whose command succeeded](stop-repeats-alarm-command.md)
 - [`storage_error` outlasted the fault](storage-error-outlasts-fault.md)
 - [A repeated submit named a neighbour without the order](submit-names-stale-replica.md)
 - [A replacement inherited `out_of_service`](successor-inherits-out-of-service.md)
@@ -403,9 +436,11 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A controller that was never moved cancelled a valid open](unmoved-controller-cancels-open.md)
 - [A pump disk that failed reads stopped `close --all` and every close through the station](unreadable-disk-stops-close-all.md)
 - [Properties without a seed, and a verdict that was matched too loosely](unseeded-properties.md)
+- [Weak or short interference on channel 0 stopped a rotation](unsensed-interference-stops-rotation.md)
 - [A restored pump acknowledged an open that was never sent](unsent-command-acknowledged.md)
 - [A close that had overtaken the stream ran again after a lost pump disk](unstored-close-runs-again.md)
 - [A duty order that the flash refused was denied, dropped or awaited for ever](unstored-duty-order.md)
+- [Several commands gave misleading or unusable answers](unusable-operator-messages.md)
 - [An upgrade counted readings that an earlier successor had](upgrade-counts-inherited-readings.md)
 - [After an upgrade, the readings of an earlier disk were lost without a gap](upgrade-forgets-earlier-disk.md)
 - [An upgraded controller was taken for one with another disk](upgrade-looks-like-another-disk.md)
@@ -426,6 +461,8 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Withdrawing a replacement forgot the thief's revocation](withdrawal-forgets-earlier-revocation.md)
 - [A withdrawal forgot a revocation that another order repeated](withdrawal-forgets-repeated-revocation.md)
 - [Withdrawing a replacement did not undo all of it](withdrawal-leaves-changes.md)
+- [A withdrawn id stayed in `sites.json`](withdrawn-id-stays-in-site-list.md)
+- [A withdrawn image started after a restart, or beyond a node that withheld its successor](withdrawn-image-starts.md)
 - [A withdrawn replacement closed valves at a later order](withdrawn-table-stays-in-history.md)
 - [The order of a wrapped log was guessed](wrapped-log-order.md)
 - [A yard under interference delivered a few readings late](yard-under-interference-is-late.md)

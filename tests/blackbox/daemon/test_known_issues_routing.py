@@ -8,6 +8,7 @@ import math
 import subprocess
 from pathlib import Path
 
+from conftest import REPOSITORY_ROOT
 from support.known_issues import KnownIssueError, mark_known_issue
 
 # Node 4 keeps its route to the dead pump 2 through node 3, whose restart it does not hear. Node 3
@@ -244,3 +245,10 @@ def test_light_pump_in_an_overloaded_yard_delivers_on_time(bin_directory: Path) 
     for seed in (769577, 3008039, 98):
         report = run_simulation(bin_directory, "--random", seed)
         check_violations(report, "traffic_flows", "lockout_deadline")
+
+
+@mark_known_issue("each neighbour of a relay that drops only readings needs its own two samples")
+def test_insiders_beside_a_pump_delay_no_message(bin_directory: Path) -> None:
+    path = REPOSITORY_ROOT / "scenarios/insiders_600.toml"
+    for seed in range(1, 21):
+        check_violations(run_simulation(bin_directory, path, "--seed", seed), "traffic_flows")
