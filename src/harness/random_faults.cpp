@@ -23,6 +23,7 @@ struct DraftEvent {
   IdSet via;
   /// The destination of a move, as in `keys`.
   NodeId pump_id{};
+  bool loses_disk = false;
 };
 
 std::string format_ids(std::string_view key, const IdSet& ids) {
@@ -34,7 +35,7 @@ class FaultGenerator {
   FaultGenerator(Sampler& sampler, const RandomField& field, double end_s)
       : sampler_(sampler), field_(field), end_s_(end_s) {}
 
-  std::string draw_events(int min_fault_count, int max_fault_count) {
+  std::string draw_events(int min_fault_count, int max_fault_count, bool has_history = false) {
     using Self = FaultGenerator;
     add_theft(draw_start_time());
     for (int remaining = sampler_.draw_integer(min_fault_count, max_fault_count); remaining > 0;
@@ -52,6 +53,7 @@ class FaultGenerator {
     if (Sampler sampler = rotation_attack_sampler_.derive_sampler(); sampler.draw_boolean(0.3))
       add_interference(sampler);
     if (update_sampler_.draw_boolean(0.2)) add_update(update_sampler_);
+    if (has_history) keep_history_holder();
     return format_events();
   }
 
@@ -61,7 +63,7 @@ class FaultGenerator {
         add_many_pump_outage(draw_start_time());
     }
     if (has_history) add_history_loss(draw_start_time());
-    return draw_events(0, 4);
+    return draw_events(0, 4, has_history);
   }
 
   /// No thief attacks, so every lost reading is due to the moves and the disks.
@@ -175,7 +177,10 @@ class FaultGenerator {
 
   void add_restart(double time_s, const IdSet& nodes, DiskMode disk) {
     const std::string_view name = kDiskModeNames[to_underlying(disk)];
-    add_event(time_s, {Action::kRestart, nodes, fmt::format("disk = \"{}\"\n", name)});
+    add_event(time_s, {.action = Action::kRestart,
+                       .nodes = nodes,
+                       .keys = fmt::format("disk = \"{}\"\n", name),
+                       .loses_disk = disk != DiskMode::kKeep});
   }
 
   void add_order(double time_s, const IdSet& revoked, const IdSet& via) {
@@ -373,6 +378,25 @@ class FaultGenerator {
     const IdSet nodes = sampler_.draw_boolean(0.5) ? draw_region(0.9) : draw_targets();
     add_outage(time_s, nodes, sampler_.draw_choice({DiskMode::kEmpty, DiskMode::kSnapshot}));
     if (sampler_.draw_boolean(0.5)) add_order(time_s, {}, draw_via());
+  }
+
+  /// No event repeats the history's orders, so one honest node must keep its disk throughout.
+  void keep_history_holder() {
+    IdSet honest_ids = list_nearest({}, 0, field_.nodes.size());
+    for (const NodeId id : stolen_) honest_ids.erase(id);
+    IdSet holder_ids = honest_ids;
+    for (const auto& [time_s, event] : events_)
+      std::erase_if(holder_ids,
+                    [&](NodeId id) { return event.loses_disk && event.nodes.contains(id); });
+    if (!holder_ids.empty() || honest_ids.empty()) return;
+    const NodeId holder_id = *honest_ids.begin();
+    for (auto& [time_s, event] : events_) {
+      if (event.loses_disk && event.nodes.erase(holder_id) != 0)
+        add_restart(time_s, {holder_id}, DiskMode::kKeep);
+    }
+    std::erase_if(events_, [](const auto& entry) {
+      return entry.second.loses_disk && entry.second.nodes.empty();
+    });
   }
 
   // ---- Moves ----

@@ -172,5 +172,22 @@ TEST(RandomScenario, DependsOnlyOnTheSeed) {
   EXPECT_NE(generate_random_scenario(5), generate_random_scenario(6));
 }
 
+TEST(RandomScenario, SomeNodeKeepsTheHistory) {
+  int history_count = 0;
+  for (std::uint64_t seed = 31'000'005; seed < 31'002'000; seed += 10) {
+    const Scenario scenario = parse_scenario(generate_random_scenario(seed)).value();
+    if (scenario.history.revoked_count == 0) continue;
+    ++history_count;
+    std::set<NodeId> erased_ids;
+    for (const ScenarioEvent& event : scenario.events) {
+      if (!event.loses_disk()) continue;
+      const auto& ids = std::get<std::vector<NodeId>>(event.nodes.value());
+      erased_ids.insert(ids.begin(), ids.end());
+    }
+    EXPECT_LT(erased_ids.size(), scenario.field.node_count) << "seed " << seed;
+  }
+  EXPECT_GT(history_count, 50);
+}
+
 }  // namespace
 }  // namespace fieldmesh::harness
