@@ -92,20 +92,26 @@ int spawn_program(char* const* arguments, pid_t& process_id) {
   return error;
 }
 
-/// Returns the wait status, or nullopt after `timeout`.
-std::optional<int> wait_for_program(pid_t process_id, pid_t daemon_id,
-                                    std::chrono::seconds timeout) {
+/// Waits up to `timeout` for SIGCHLD, SIGTERM or SIGINT, and returns false if none arrives. The
+/// last two go on to the daemon, which a program so stops by signalling its own parent.
+bool forward_next_signal(pid_t daemon_id, std::chrono::seconds timeout) {
   sigset_t signals;
   sigemptyset(&signals);
   for (const int number : {SIGCHLD, SIGTERM, SIGINT}) sigaddset(&signals, number);
+  const timespec interval{.tv_sec = timeout.count(), .tv_nsec = 0};
+  const int number = ::sigtimedwait(&signals, nullptr, &interval);
+  if (number > 0 && number != SIGCHLD && ::getppid() == daemon_id) ::kill(daemon_id, number);
+  return number > 0;
+}
+
+/// Returns the wait status, or nullopt after `timeout`.
+std::optional<int> wait_for_program(pid_t process_id, pid_t daemon_id,
+                                    std::chrono::seconds timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   int status = 0;
   while (::waitpid(process_id, &status, WNOHANG) != process_id) {
     if (std::chrono::steady_clock::now() >= deadline) return std::nullopt;
-    const timespec interval{.tv_sec = 1, .tv_nsec = 0};
-    const int number = ::sigtimedwait(&signals, nullptr, &interval);
-    // A program may stop the daemon by signalling its own parent.
-    if (number > 0 && number != SIGCHLD && ::getppid() == daemon_id) ::kill(daemon_id, number);
+    forward_next_signal(daemon_id, std::chrono::seconds(1));
   }
   return status;
 }
@@ -144,6 +150,9 @@ std::optional<int> wait_for_program(pid_t process_id, pid_t daemon_id,
     while (kill_children()) {
     }
     ::kill(0, SIGKILL);
+  }
+  // A signal is still pending if the program ended before wait_for_program() took it.
+  while (forward_next_signal(daemon_id, {})) {
   }
   ::_exit(0);
 }

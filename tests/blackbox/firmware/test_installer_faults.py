@@ -119,6 +119,26 @@ def test_hung_installer_is_killed_with_its_children(local_mesh, signer, run_on_n
     wait_until(lambda: has_ended(child_id))
 
 
+def test_signal_of_an_installer_that_has_ended_stops_the_daemon(local_mesh, signer, run_on_node):
+    """The supervisor is stopped until the installer has ended, as during a slow sync."""
+    script = (
+        f"{LOG_RUN} && kill -STOP $PPID && "
+        "until grep -q 'State:.T' /proc/$PPID/status; do sleep 0.01; done && exec kill $PPID"
+    )
+    start_with_installer(local_mesh, PUMP, "box", script)
+    image = signer.sign_image(b"code", "box")
+    for path in (image, signer.run_command("activate", image, "--all")):
+        run_on_node(PUMP, "firmware", "stage", path)
+    (process_id,) = wait_until(lambda: list_runs(local_mesh, PUMP))
+    wait_until(lambda: has_ended(process_id))
+    os.kill(os.getpgid(process_id), signal.SIGCONT)
+    assert local_mesh.nodes[PUMP].wait(20) == 0
+
+    start_with_installer(local_mesh, PUMP, "box", script)
+    wait_until(lambda: get_state(local_mesh, PUMP) == "running")
+    assert list_runs(local_mesh, PUMP) == [process_id]
+
+
 def test_power_cuts_during_the_installer_do_not_fail_an_image(local_mesh, signer, run_on_node):
     script = f"{LOG_RUN} && {WAIT_FOR_GATE}"
     start_with_installer(local_mesh, RELAY, "box", script)
