@@ -39,6 +39,9 @@ std::optional<std::string> RunFailureMonitor::check_latest_runs(
       } else if (const std::optional<StoredRun> found = store.find_run(key)) {
         failure = {found->run, describe_run_failures(found->run, sites)};
         failure.run.batches = {};
+      } else if (key.is_finished) {
+        // It is not cached, so that ProgramStore::check_damage() reports it after each call.
+        break;
       }
       if (!failure.message.empty() && failure.run.update_clocks(clocks) < kRunLookback)
         messages.push_back(failure.message);

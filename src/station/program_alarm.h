@@ -5,7 +5,7 @@
 
 namespace fieldmesh::station {
 
-/// Gives the text of the alarm `program_incomplete`. It reads each finished run only once.
+/// Gives the text of the alarm `program_incomplete`. It reads an intact finished run only once.
 class RunFailureMonitor {
  public:
   /// A program's alarm lasts until a later run has finished.

@@ -97,7 +97,13 @@ Json ProgramRequests::list_runs(const std::optional<std::string>& name) const {
     runs.back()["state"] = get_run_state(*stored);
   }
   if (name && runs.empty()) store.load_program(*name);  // Reports a mistyped name.
-  return {{"runs", runs}};
+  Json result{{"runs", runs}};
+  try {
+    store.check_damage();
+  } catch (const CorruptDatabaseError& error) {
+    result["warning"] = fmt::format("the list of runs may be incomplete: {}", error.what());
+  }
+  return result;
 }
 
 ProgramStore ProgramRequests::open_store(const std::string& name) const {

@@ -117,7 +117,7 @@ export class ProgramDialog {
   async loadPrograms() {
     const requestIndex = ++this.requestCount;
     try {
-      const [listing, { runs }, usage] = await Promise.all([
+      const [listing, { runs, warning }, usage] = await Promise.all([
         fetchJson("programs"), fetchJson("programs/runs"),
         fetchJson("open-valves").catch(() => null)]);
       if (requestIndex < this.renderedRequestIndex) return;
@@ -126,6 +126,7 @@ export class ProgramDialog {
         { programs, hostTimeZone: host_time_zone, renderedRequestIndex: requestIndex });
       setTextById("program-summary", `${formatCount(programs.length, "program")} on this pump.` +
         (unreadable.length > 0 ? ` It cannot read or run ${unreadable.length} more.` : "") +
+        (warning ? ` Warning: ${warning}.` : "") +
         (usage ? describeUsage(usage) : "") + (programs.length > 0 ? "" : NO_PROGRAM_NOTE));
       this.closeFormOfDeletedProgram();
       this.staleMarker.recordUpdate();

@@ -160,7 +160,10 @@ void run_program_list(const ProgramOptions& options, const PumpDirectory& direct
 
 void run_program_runs(const ProgramOptions& options, const PumpDirectory& directory,
                       Output& output) {
-  print_list(make_requests(options, directory).list_runs(options.name), "runs", format_run, output);
+  const Json result = make_requests(options, directory).list_runs(options.name);
+  print_list(result, "runs", format_run, output);
+  if (result.contains("warning"))
+    std::cerr << fmt::format("warning: {}\n", get_text(result, "warning"));
 }
 
 /// Needs no site list, so that nothing can prevent a pause.

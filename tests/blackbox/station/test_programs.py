@@ -1,9 +1,11 @@
 """The limit on open valves and irrigation programs, checked against the controllers' logs."""
 
 import json
+import os
 import shutil
 import signal
 import time
+from unittest.mock import patch
 
 import pytest
 from console.test_console_view import LIST_CLIPPED_ELEMENTS
@@ -123,6 +125,36 @@ def test_run_that_the_station_has_missed_raises_an_alarm(logs, station):
     assert wait_for_finished_run(station)["counts"] == {"missed": 2}
     assert "2 missed" in wait_until(lambda: station.get_alarms().get("program_incomplete"))
     assert station.get_valve_commands() == []
+
+
+def test_damaged_finished_run_keeps_an_alarm_and_is_reported(
+    browser, logs, station, run_fieldmesh
+):
+    station.start_server()
+    station.post_json("programs", **make_definition(("North", 600), delay_s=600))
+    station.stop_server()
+    clock = FakeClock(station)
+    clock.set_offset(3600)
+    clock.start_server()
+    wait_for_finished_run(station)
+    station.stop_server()
+    station.execute_sql("programs.db", "UPDATE runs SET checksum = checksum + 1")
+    with patch.dict(os.environ, clock.environment):
+        open_console(browser, station)
+    wait_until(lambda: "program_failed" in station.get_alarms())
+    # The scheduler checks the runs twice a second.
+    time.sleep(3)
+    assert "run 1 is damaged" in station.get_alarms().get("program_failed", "")
+
+    location = ("-d", station.directory, "--sites", station.site_list_path)
+    assert "run 1 is damaged" in run_fieldmesh("program", "runs", *location).stderr
+    browser.click_element("#show-program-dialog")
+    browser.wait_for_text("#program-summary", "run 1 is damaged")
+
+    for action in ("pause", "resume"):
+        station.post_json(f"programs/{action}", name="night")
+    wait_until(lambda: "program_failed" not in station.get_alarms())
+    assert station.get_json("programs/runs") == {"runs": []}
 
 
 def test_wrong_clock_neither_waters_nor_uses_up_a_start(logs, station):
