@@ -18,10 +18,13 @@ ImageManager::ImageManager(UpdateBoard* board, Crypto& crypto, const RootPublicK
   const ProgramStore& program = program_.emplace(board->get_program_flash(), crypto, root_key);
   const auto manifest = program.load_installed_manifest();
   if (!manifest) return;
+  // A confirmation whose sync has failed is readable after a reset, but not after a power loss.
+  const bool is_confirmed =
+      manifest->serial <= program.read_confirmed_serial() && program.get_flash().sync_writes();
   platform_ = {.flash = &board->get_update_flash(),
                .board = board->get_name(),
                .running_revision = manifest->get_revision(),
-               .is_on_trial = manifest->serial > program.read_confirmed_serial()};
+               .is_on_trial = !is_confirmed};
   if (platform_.is_on_trial)
     confirm_at_ = Instant{Duration{1s} * manifest->trial_seconds / kTrialShareDivisor};
 }

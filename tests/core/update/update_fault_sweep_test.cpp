@@ -165,6 +165,19 @@ TEST(UpdateTrialTest, ImageFailsOnlyAfterThreeTrialsWithoutAPeer) {
   }
 }
 
+TEST(UpdateTrialTest, ResetDoesNotReplaceTheSyncOfAConfirmation) {
+  for (int index = 0; index < 4; ++index) {
+    SCOPED_TRACE(testing::Message() << "operation " << index);
+    UpdateFarm farm;
+    ASSERT_TRUE(run_to_trial(farm));
+    // The errors continue after the trial timer has reset the processor.
+    farm.hardware.schedule_error(index, kRepetitionCount);
+    ASSERT_TRUE(farm.run_to_result());
+    farm.cycle_power(0);
+    EXPECT_TRUE(farm.run_until([&] { return farm.is_updated(); }, 0s));
+  }
+}
+
 struct UpdateFault {
   const char* name;
   /// The operations that fail in a row, or 0 for a power loss.
