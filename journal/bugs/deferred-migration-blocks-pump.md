@@ -6,7 +6,7 @@
 
 **Cause.** Each transaction ran the deferred script two or three times.
 
-**Fix.** After an attempt of over 0.5 s, transactions fail at once for 50 times as long, or for twice as long if 2 MiB have been freed.
+**Fix.** After an attempt of over 0.5 s, transactions fail at once for 50 times as long, or [until 2 MiB have been freed](slow-migration-refuses-open.md).
 
 **Cost.** Each attempt still blocks the node, and `prune` makes one for each 50 messages.
 

@@ -139,6 +139,8 @@ void Database::run_transaction(const std::function<void()>& write_rows) {
   const auto start_time = std::chrono::steady_clock::now();
   if (!deferred_script_.empty() && script_failure_ && !is_script_retry_due(*script_failure_))
     std::rethrow_exception(script_failure_->error);
+  // Space that is freed during a failed attempt must count as freed after it.
+  const std::uintmax_t available_bytes = deferred_script_.empty() ? 0 : measure_available_bytes();
   try {
     try {
       attempt_transaction(write_rows);
@@ -153,7 +155,7 @@ void Database::run_transaction(const std::function<void()>& write_rows) {
     const auto end_time = std::chrono::steady_clock::now();
     if (end_time - start_time > kMaxPromptScriptDuration) {
       script_failure_ = {std::current_exception(), end_time, end_time - start_time,
-                         measure_available_bytes()};
+                         std::min(available_bytes, measure_available_bytes())};
     }
     throw;
   }
@@ -166,10 +168,8 @@ std::uintmax_t Database::measure_available_bytes() const {
 }
 
 bool Database::is_script_retry_due(const ScriptFailure& failure) const {
-  const bool has_more_space =
-      measure_available_bytes() > failure.available_bytes + kReservedLogBytes;
-  return std::chrono::steady_clock::now() >
-         failure.ended_at + (has_more_space ? 2 : 50) * failure.duration;
+  return measure_available_bytes() > failure.available_bytes + kReservedLogBytes ||
+         std::chrono::steady_clock::now() > failure.ended_at + 50 * failure.duration;
 }
 
 void Database::commit_or_defer_script(std::string sql) {

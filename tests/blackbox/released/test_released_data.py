@@ -163,6 +163,17 @@ def test_upgrade_without_any_space_refuses_writes_and_loses_nothing(mesh):
     assert len(pump.read_inbox()) == 2000
 
 
+@pytest.mark.parametrize("release", RELEASES_WITHOUT_RESERVE[:1])
+def test_slow_migration_is_retried_as_soon_as_space_is_freed(mesh):
+    _, disk = start_on_full_disk(mesh, log_bytes=0)
+    pump = mesh.connect_client(PUMP)
+    opening = {"controller": RELAY, "duration_s": 60}
+    disk.set_full_disk_delay(0.6)
+    assert request_error_code(pump, "valve_open", **opening) == "storage_failure"
+    disk.clear_faults()
+    assert pump.call_method("valve_open", **opening)["state"] == "queued"
+
+
 def test_migration_on_a_full_disk_uses_the_reserve(mesh):
     """No release has left a reserve yet, so the file comes from another directory."""
     mesh.nodes[PUMP] = mesh.start_process(

@@ -40,6 +40,9 @@ class FaultyDisk:
     def set_capacity(self, byte_count: int) -> None:
         self.write_control_file("capacity", str(byte_count))
 
+    def set_full_disk_delay(self, delay_s: float) -> None:
+        self.write_control_file("full_delay", str(round(delay_s * 1e6)))
+
     def fail_syncs(self, file_suffix: str, is_fatal: bool = False, skipped_count: int = 0) -> None:
         self.write_control_file("skip_syncs", str(skipped_count))
         if is_fatal:

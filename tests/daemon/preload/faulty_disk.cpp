@@ -2,6 +2,7 @@
 // program with one thread. These entries of the directory with that name and ".disk" control it:
 //
 //   capacity     The size of the disk in bytes. A write that needs a block beyond it fails.
+//   full_delay   Such a write takes this many microseconds to fail.
 //   fail_sync    A sync fails for the files whose names end in this text, or for all with "*".
 //                As under Linux, their pages stay readable, and no later sync writes them.
 //   skip_syncs   This many of those syncs succeed first.
@@ -63,6 +64,7 @@ bool has_space(const std::string& name, off_t end) {
       end <= measure_allocated_bytes(get_directory() / name) + measure_available_bytes()) {
     return true;
   }
+  if (useconds_t delay = 0; std::ifstream(get_control_path("full_delay")) >> delay) ::usleep(delay);
   errno = ENOSPC;
   return false;
 }
