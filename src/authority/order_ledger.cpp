@@ -351,6 +351,12 @@ Result<> OrderLedger::record_delegation(const Delegation& delegation, const Node
   DutyLedger next = duty_;
   next.add_delegation(delegation, pump_ids, void_serial);
   if (serial + serial_count - next.get_void_serial() > kMaxDutySerialCount) {
+    // The cancellation with the last serial is signed again, because its output may be lost.
+    const DutyState& newest = duty_.get_newest().state;
+    if (delegation.id_limit == 0 && newest.get_delegation().id_limit == 0 && !newest.is_closed()) {
+      advance_token_index();
+      return {};
+    }
     return make_input_error(
         "nodes have no room for the orders of another retired duty key. Check that `fieldmesh "
         "lockout` says Yes or Up to date, so that no such order is still cut off, and add --void "

@@ -148,7 +148,8 @@ class OrderLedger {
   void withdraw_table();
   /// `rotation_count` must exceed the current count.
   [[nodiscard]] Result<> record_rotation(std::uint32_t rotation_count);
-  /// Gives `delegation` the next serial, and voids the keys up to `void_serial`.
+  /// Gives `delegation` the next serial, and voids the keys up to `void_serial`. If no serial is
+  /// left, a cancellation repeats the newest one.
   [[nodiscard]] Result<> record_delegation(const Delegation& delegation, const NodeIdSet& pump_ids,
                                            std::uint16_t void_serial);
   /// Records an order that lists every revoked id, and the assignment table if
