@@ -1,5 +1,6 @@
 // Sequences of commands whose result depends on what the nodes already have.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -127,6 +128,37 @@ TEST_F(CommandTest, RepeatedCancellationTakesOverTheRecoveredIds) {
   farm.has_unknown_duty_order = false;
   farm.run_command("authority cancel-duty-key --yes");
   EXPECT_EQ(farm.submit_command("authority cancel-duty-key").at("listed_ids"), Json{11});
+}
+
+TEST_F(CommandTest, CancellationWithTheLastSerialCanBeRepeated) {
+  for (std::size_t serial = 1; serial < kMaxDutySerialCount; ++serial)
+    farm.submit_command(fmt::format("authority delegate {}.key --limit 5", serial));
+  farm.submit_duty_order(farm.run_command("revoke --duty-key 6.key 11 --yes"));
+  const std::string command = "authority cancel-duty-key " + farm.write_order_list();
+  farm.has_unknown_duty_order = false;
+  farm.run_command(command + " --yes");
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(farm.submit_command(command).at("duty_key_serial"), kMaxDutySerialCount);
+  EXPECT_FALSE(farm.get_log().get_duty_log().get_state().is_open());
+  EXPECT_FALSE(farm.try_command("authority delegate next.key --limit 5 --yes"));
+  farm.submit_command("authority delegate next.key --limit 5 --void 6");
+}
+
+// A strict expected failure; see docs/known-issues.md.
+TEST_F(CommandTest, DutyKeyCanBeVoidedAtTheLimitOfRevokedIds) {
+  farm.submit_command("authority delegate duty.key --limit 5");
+  farm.submit_duty_order(farm.run_command("revoke --duty-key duty.key 11 --yes"));
+  for (std::uint32_t count = 0; count < kMaxRevokedCount; count += kMaxOrderIdCount) {
+    farm.store_orders(
+        farm.run_command("revoke --allow-unknown --yes " +
+                         OperatedFarm::write_id_file(make_ids(1000 + count, kMaxOrderIdCount))));
+  }
+  const auto result =
+      farm.try_command("authority cancel-duty-key --void 1 --yes " + farm.write_order_list());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << farm.get_transcript(), "the limit is 65536");
+  farm.store_orders(farm.run_command("authority cancel-duty-key --yes"));
+  EXPECT_FALSE(farm.get_log().get_duty_log().get_state().is_open());
+  EXPECT_TRUE(farm.get_log().is_revoked(NodeId{11}));
 }
 
 TEST_F(CommandTest, DelegationOfTheFarmReplacesARefusedCancellation) {
