@@ -66,5 +66,24 @@ TEST(OrderStreamTest, ChainHealsInTimeAfterManyDutyOrders) {
   expect_timely_adoption(scenario, 200);
 }
 
+TEST(CorruptOrderHeavyTest, NodeThatAlsoLacksManyNewerIdsRegainsItsKey) {
+  FaultMesh(R"(
+    warmup_s = 20
+    duration_s = 20
+    drain_s = 130
+    field = { node_count = 12, width_m = 400, height_m = 400 }
+    radio = { profile = "gfsk-2m", power = "always_on" }
+    traffic = { reading_interval_s = 0, commands_per_s = 0 }
+    history = { revoked_count = 64000, order_count = 8, missed_order_count = 5 }
+    event = [
+      { at_s = 0, action = "partition", nodes = [1, 2] },
+      { at_s = 1, action = "restart", nodes = [3, 4, 5, 6, 7, 8, 9, 10, 11, 12], disk = "snapshot" },
+      { at_s = 5, action = "restart", nodes = [3, 4, 5, 6, 7, 8, 9, 10, 11, 12], disk = "corrupt" },
+      { at_s = 5, action = "heal" },
+    ]
+  )")
+      .expect_no_violation();
+}
+
 }  // namespace
 }  // namespace fieldmesh::harness

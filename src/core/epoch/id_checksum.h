@@ -44,8 +44,9 @@ class IdSpan {
   static constexpr std::size_t kMaxRank = 64;
 
   /// Returns false if the span already contains the hash of `id`.
-  bool add_id(NodeId id) {
-    const std::uint64_t remainder = reduce_vector(mix_bits(to_underlying(id)));
+  bool add_id(NodeId id) { return add_sum(mix_bits(to_underlying(id))); }
+  bool add_sum(std::uint64_t sum) {
+    const std::uint64_t remainder = reduce_vector(sum);
     if (remainder != 0) basis_[std::countr_zero(remainder)] = remainder;
     return remainder != 0;
   }

@@ -1,5 +1,7 @@
 #include "core/epoch/lost_id_tracker.h"
 
+#include <utility>
+
 #include "core/epoch/id_reader.h"
 
 // The difference of a bucket is the XOR of its awaited sum and its present one. It covers the ids
@@ -18,6 +20,16 @@ constexpr std::size_t kMaxNewerIdCount = 8;
 /// Bounds the ids that one update scans for buckets that stay ambiguous. The remaining buckets then
 /// stay ambiguous without a scan.
 constexpr std::size_t kMaxWastedScanIdCount = 4 * kMaxSpannedIdCount;
+
+/// The sums of this many orders span another with probability 2^-32.
+constexpr std::size_t kMaxSpannedOrderCount = 32;
+
+/// Not inlined, so that the span is on the stack only during this call.
+[[gnu::noinline]] bool is_sum_spanned(std::uint64_t sum, std::span<const std::uint64_t> sums) {
+  IdSpan span;
+  for (const std::uint64_t entry : sums) span.add_sum(entry);
+  return span.contains_sum(sum);
+}
 
 }  // namespace
 
@@ -136,11 +148,42 @@ bool LostIdTracker::is_lost_id(NodeId id) const {
 
 void LostIdTracker::update_sums() {
   if (has_awaited_ids_) update_wide_sums();
+  if (id_count_ > kMaxSpannedIdCount && has_ambiguous_buckets() && add_newer_orders())
+    update_wide_sums();
   for (std::size_t bucket = 0; bucket < IdChecksum::kBucketCount; ++bucket) {
     std::uint64_t& sum = awaited_checksum_.sums[bucket];
     if (sum != 0 && span_newest_ids<IdChecksum>(bucket).contains_sum(sum ^ checksum_.sums[bucket]))
       sum = 0;
   }
+}
+
+[[gnu::noinline]] bool LostIdTracker::add_newer_orders() {
+  auto& awaited_sums = awaited_wide_checksum_.sums;
+  const std::size_t bucket =
+      std::ranges::find_if(awaited_sums, is_ambiguous_sum) - awaited_sums.begin();
+  const std::uint64_t difference = awaited_sums[bucket] ^ wide_checksum_.sums[bucket];
+  const std::size_t count = std::min(store_.get_order_count(), kMaxSpannedOrderCount);
+  std::array<std::uint64_t, kMaxSpannedOrderCount> order_sums{};
+  // The first pass sums each order, and the second adds those that the difference needs.
+  for (const bool is_adding : {false, true}) {
+    for (std::size_t age = 0; age < count; ++age) {
+      std::uint64_t& order_sum = order_sums[age];
+      if (is_adding) {
+        const std::uint64_t sum = std::exchange(order_sum, 0);
+        if (is_sum_spanned(difference, order_sums)) continue;
+        order_sum = sum;
+      }
+      const StoredOrder order = store_.get_order(store_.get_order_count() - 1 - age);
+      for (IdReader reader(order); reader.has_id(); reader.skip_id()) {
+        const std::uint64_t hash = mix_bits(to_underlying(decode_id(reader.peek_id())));
+        const std::size_t id_bucket = WideIdChecksum::get_bucket_of_hash(hash);
+        if (!is_adding && id_bucket == bucket) order_sum ^= hash;
+        if (is_adding && is_ambiguous_sum(awaited_sums[id_bucket])) awaited_sums[id_bucket] ^= hash;
+      }
+    }
+    if (!is_sum_spanned(difference, order_sums)) return false;
+  }
+  return true;
 }
 
 void LostIdTracker::update_wide_sums() {

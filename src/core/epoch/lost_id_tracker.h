@@ -62,6 +62,9 @@ class LostIdTracker {
   NodeId find_lost_id(std::size_t bucket, std::uint64_t difference) const;
   bool is_absent_id(std::size_t bucket, NodeId id) const;
   void update_wide_sums();
+  /// Adds the ids of whole orders to the ambiguous sums, and returns true, if those orders account
+  /// for the difference of the first such bucket. Stored ids never cancel a lost one.
+  bool add_newer_orders();
 
   const OrderStore& store_;
   // Of the stored ids.
