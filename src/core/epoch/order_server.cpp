@@ -1,6 +1,13 @@
 #include "core/epoch/order_server.h"
 
 namespace fieldmesh {
+namespace {
+
+/// A weak link may pass the start of every burst and never its end. A requester that still lacks
+/// the chunks asks again.
+constexpr std::uint8_t kMaxRetryCount = 24;
+
+}  // namespace
 
 void OrderServer::handle_request(const AuthenticatedFrame& frame) {
   const auto request = parse_order_request(frame.payload);
@@ -41,7 +48,7 @@ void OrderServer::transmit_next(Instant now) {
   if (!add_missing_chunks(requester, answered_.request, frames)) key_manager_.check_stored_orders();
   if (!frames.empty()) {
     // A failure while the requester is assumed awake does not count, so retries would never end.
-    if (!answered_.is_retry) links_.duty_cycle.record_exchange(requester);
+    if (answered_.retry_count == 0) links_.duty_cycle.record_exchange(requester);
     links_.duty_cycle.stay_awake_for_exchange();
   }
   const bool ends_with_advert = stream_.is_active() && answered_.request.cursor == OrderId{} &&
@@ -56,8 +63,9 @@ void OrderServer::handle_transmit_result(Neighbor* neighbor, const TransmitResul
   // The requester would count a lost answer as a wasted request, and back off. In a stream it has
   // usually got the chunks from another neighbour by then.
   if (neighbor != nullptr && !stream_.is_active() && result.status != TransmitStatus::kSent &&
-      find_request(*neighbor) == nullptr && !pending_.full()) {
-    answered_.is_retry = true;
+      find_request(*neighbor) == nullptr && !pending_.full() &&
+      answered_.retry_count < kMaxRetryCount) {
+    ++answered_.retry_count;
     pending_.push_back(answered_);
   }
 }

@@ -32,7 +32,7 @@ class OrderServer final : public FrameSource {
   struct PendingRequest {
     NeighborIndex requester = 0;
     OrderRequest request;
-    bool is_retry = false;
+    std::uint8_t retry_count = 0;
   };
 
   PendingRequest* find_request(const Neighbor& requester);

@@ -106,6 +106,8 @@ void TestMesh::complete_transmit(TestDevice& sender) {
   TransmitResult result{.status = TransmitStatus::kSent, .was_channel_busy = is_channel_busy};
   if (sender.neighbor_snrs_db_.contains(request.destination)) {
     result.acknowledged_count = static_cast<std::uint8_t>(request.frames.size());
+    if (truncates_bursts && std::exchange(result.acknowledged_count, 1) > 1)
+      result.status = TransmitStatus::kNoAcknowledgement;
     result.transmission_count = result.acknowledged_count;
   } else if (request.destination != kNoNode) {
     result.status = TransmitStatus::kNoAcknowledgement;

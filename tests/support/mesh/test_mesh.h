@@ -103,6 +103,8 @@ class TestMesh {
   std::function<bool(const FrameHeader&)> should_drop;
   /// Reported with each transmit result, without delaying the frames.
   bool is_channel_busy = false;
+  /// Only the first frame of each unicast is acknowledged.
+  bool truncates_bursts = false;
   std::vector<FrameBuffer> sent_frames;
 
  private:
