@@ -405,3 +405,22 @@ A model that had written none of them reviewed these, by reading unless a run is
 
 Reviewed by reading, by a model that had not written the change. All seeds, limits and workloads remain, and 62 of the 63 runs are stricter. The late refill of seed 7019789 would have failed the old test, and is now an
 expected failure: an open bug, and no equivalent replacement. The same review found that `PumpLearnsOfTheAdoptionFromOrdinaryTraffic` checks its acknowledgement after 2 s, as at first, and not after 1 s.
+
+## The checks of recovery, and the tests of links and late messages
+
+A model that had written none of them reviewed these, by reading unless a run is named. The exemptions that it found too wide are **not narrowed yet**.
+
+| Change | Verdict |
+| --- | --- |
+| `frame_rate` exempts a backlog without a usable path | **Too wide.** In a run, one isolated node hid a storm of 20 times the undisturbed rate. |
+| `frame_rate` exempts an overload and a spreading update | **Too wide:** for the whole mesh, and without a cap |
+| `lockout_deadline` exempts an overloaded pump | **Too wide.** It excuses a pump that never answers. |
+| The allowance after an attack; 120 s more for a revoked pump's controllers | Slightly wide |
+| The allowance of 30 frames a second | Accepted |
+| Seed 7019789 is an expected failure of `adoption_deadline` | **Weaker:** it accepts any number of missed adoptions. |
+| Expected failures with several seeds | Acceptable, but each stops at its first failing seed. |
+| `FrozenHelloIsNotRepeatedToARevokedNode`, `PacketThatMayWaitInACycleIgnoresBackpressure`, `EarlyMessageTest` | As strict |
+| `ThiefThatRenumbersFrames*`, `NamesAPumpWhoseNeighborsCannotShareItsLoad` | Not reviewed |
+| The other changed tests of interference, overload and catch-up | Stricter |
+
+With a `[history]`, `adoption_deadline` can also fail falsely in a partition, because it counts the history's ids as rotations. The generator's rule that one node keeps its disk was not reviewed.

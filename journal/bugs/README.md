@@ -21,7 +21,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [`backup` failed on a read-only disk after a crash](backup-of-read-only-disk.md)
 - [Backups and order files could not be written to NTFS](backup-on-ntfs.md)
 - [A restore forgot revocations from before the backup](backup-without-orders.md)
-- [After a blackout of more than 32 pumps, the routes keep the mesh busy (open)](blackout-of-many-pumps.md)
+- [After a blackout of more than 32 pumps, the routes kept the mesh busy (partly open)](blackout-of-many-pumps.md)
 - [The close of a block omitted a replaced device that still ran](block-close-omits-replaced-device.md)
 - [A borrower's commands stayed queued after the loan](borrower-keeps-commands.md)
 - [A borrower's open ran after the lender's later close](borrowers-open-after-lenders-close.md)
@@ -86,6 +86,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Two corrupt ledger copies give a borrower's readings to its lender](corrupt-ledger-names-wrong-pump.md)
 - [A corrupt record or page header lost messages in silence](corrupt-message-skipped-in-silence.md)
 - [A corrupt or refused order lost its effect](corrupt-or-refused-order-is-forgotten.md)
+- [A node with a corrupt order and a long backlog never regained its key](corrupt-order-behind-many-ids.md)
 - [A counted gap hid one without a count](counted-gap-hides-uncounted-one.md)
 - [Cursors changed, fell or skipped after a restore](cursors-after-a-restore.md)
 - [A cut-off pump's API kept answering "Yes"](cut-off-pump-says-yes.md)
@@ -98,6 +99,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A damaged position made readers skip messages](damaged-position-skips-readings.md)
 - [A flipped bit changed a program, a run or an auxiliary row unnoticed](damaged-program-runs.md)
 - [One bit of a controller's record took the pump's key](damaged-record-takes-pumps-key.md)
+- [A flipped bit in a finished run cleared its alarm, and hid the run](damaged-run-clears-alarm.md)
 - [A valve command read freed memory](dangling-method-reference.md)
 - [Dead valves delayed the rest of their block](dead-valves-delay-block.md)
 - [Closes for dead valves made the pump refuse every open](dead-valves-fill-queue.md)
@@ -162,6 +164,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A former pump waited for a refill from a lost disk](former-pump-waits-for-lost-disk.md)
 - [A full disk stopped a restart and pruning](full-disk-stops-start-and-pruning.md)
 - [A full disk on a controller's host stopped messages and opens](full-host-disk-stops-opens.md)
+- [At the limit of revoked ids, a duty key cannot be voided (open)](full-ledger-blocks-take-over.md)
 - [A submit that a full log refused took the node's key](full-order-log-takes-key.md)
 - [With a full outbox, a restart changed `closed_by`](full-outbox-changes-closed-by.md)
 - [A full queue refused a controller's first close](full-queue-refuses-first-close.md)
@@ -199,6 +202,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [After 64 commands without effect, the pump closed a running valve](ineffective-commands-hide-position.md)
 - [A forgery penalty passed to the next neighbour](inherited-forgery-penalty.md)
 - [An unreported insider stops the traffic of honest nodes](insider-sinkhole.md)
+- [An installer's `exec kill $PPID` did not always restart the daemon](installer-signal-is-lost.md)
 - [An installer with its own process group survived its timeout](installer-survives-its-timeout.md)
 - [An interrupted `cluster up` blocked its directory](interrupted-cluster-up.md)
 - [Interrupted evictions filled a controller's control log for good](interrupted-eviction-fills-log.md)
@@ -206,6 +210,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [The irrigation record has wrong minutes, rows and requesters](irrigation-record-is-wrong.md)
 - [A pump without a key said that it had sent a close](keyless-pump-claims-close.md)
 - [Each kill during a file's replacement left a temporary file](killed-writes-leave-temporary-files.md)
+- [A cancellation with the last free serial could not be repeated](last-cancellation-cannot-be-repeated.md)
 - [Late answers to order requests were dropped](late-answers-dropped.md)
 - [Messages are late on long lossy strips](late-messages-on-strips.md)
 - [A late replay was taken for a step of the clock](late-replay-is-taken-for-a-clock-step.md)
@@ -261,6 +266,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [An open that was dated too late ran after a later close](open-dated-too-late.md)
 - [An open ran after another pump's close was confirmed](open-outlives-a-loan.md)
 - [A number with a leading zero was read as octal](options-read-as-octal.md)
+- [An order's answer was retried without end over a weak link](order-answer-is-retried-for-ever.md)
 - [Three commands signed something else than they said](orders-signed-less-than-stated.md)
 - [No final key followed a take-over, a withdrawal or the only pump's replacement](orders-without-final-key.md)
 - [A gap in the outbox cost a scan for each missing number](outbox-gap-scanned-for-each-number.md)
@@ -331,6 +337,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A controller forgot its only request id](request-id-forgotten.md)
 - [A route request turned the relays around](request-turns-relays-around.md)
 - [A simulation said that each pump needs 180 neighbours](required-neighbors-count-a-rotation.md)
+- [A reset made an image `running` before its confirmation was durable](reset-skips-confirmation-sync.md)
 - [A restart before the first refill made a cursor skip readings](restart-before-refill-skips-readings.md)
 - [A controller's restart forgot which messages had been read](restart-forgets-read-messages.md)
 - [A restart made a waiting pump serve a withheld image](restart-releases-withheld-image.md)
@@ -399,6 +406,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A skipped order with moves closed every valve of the farm](skipped-table-closes-every-valve.md)
 - [A CSV export was aborted for a slow client](slow-export-is-aborted.md)
 - [Slow HTTP clients hung the station](slow-http-clients-block-station.md)
+- [A pump refused opens after its full disk had been freed](slow-migration-refuses-open.md)
 - [Spares got the wrong pump, or blocked a lockout](spare-installation.md)
 - [A spare's leftover row overwrote the site that it had taken over](spare-row-overwrites-site.md)
 - [A spare at a revoked controller's site split its history](spare-splits-revoked-site.md)
@@ -427,6 +435,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Several revoked thieves delay a yard's traffic](thieves-jam-yard.md)
 - [A truncated database started, and a backup verified a damaged index](truncated-database-starts.md)
 - [A truncated site list stopped the station at every start](truncated-site-list-stops-station.md)
+- [A faulty controller can add ranges without a bound (open)](unbounded-ranges.md)
 - [An interrupted export looked complete over HTTP/1.0](unchunked-export-looks-complete.md)
 - [An unconfirmed pump confirmed another](unconfirmed-pump-confirms-another.md)
 - [An unconfirmed restore closed the valves at each start](unconfirmed-restore-cancels-opens.md)

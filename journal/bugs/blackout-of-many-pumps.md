@@ -1,4 +1,4 @@
-# After a blackout of more than 32 pumps, the routes keep the mesh busy (open)
+# After a blackout of more than 32 pumps, the routes kept the mesh busy (partly open)
 
 **Found by** the [check of the frame rate](../recovery-checks.md), in the simulator.
 
@@ -19,7 +19,7 @@ Nothing was lost, and no route had a cycle. Seed 3 ran on a later commit, and se
 3. When the pumps return, every node takes every searched route. The tables go from 18 routes to 32, and their changes compete with the backlog and the summaries.
 4. The rate has fallen to 19 when the demand for those routes ends, 3 minutes after the return. It then rises to 46 and falls slowly. What sustains that second wave was not traced.
 
-**Attempts.** One seed each. The rate is in the last 20 s, 5 minutes after the return. None was kept.
+**First attempts.** One seed each. The rate is in the last 20 s, 5 minutes after the return. None was kept.
 
 | Change | Rate | Verdict |
 | --- | --- | --- |
@@ -33,6 +33,32 @@ Nothing was lost, and no route had a cycle. Seed 3 ran on a later commit, and se
 
 None of them changed the 55 frames of the outage, or brought the lockout answer within 120 s.
 
-**To try.** Keep the narrow radius unless the pump shows that it runs, as through a summary. Do not widen the scope while routes are being withdrawn, which would remove step 1. Trace the relays' searches of 4 hops at the end of the demand.
+**Fix.** Two changes, of which neither suffices alone:
 
-**Tests.** The expected failure `test_frame_rate_returns_after_a_blackout_of_many_pumps`. With 8 pumps, `MeshRecoversFromABlackoutDuringARotation` meets all three targets.
+- A lost route keeps its slot in the scope for 2 minutes, so no stale route is promoted just ahead of its own withdrawal.
+- A search for a lost route reaches 2 hops beyond its last rank. It reaches the whole mesh after 30 s, or after 10 minutes while the route or a newly lost neighbour in the table is withdrawn.
+
+A single search of the whole mesh undoes the gain, because it lasts for hours and cannot be recalled. So the narrow radius must be the default, and not wait for a withdrawal, which comes 10 to 30 s after the loss.
+
+| 800 nodes, 40 pumps; one seed | Routes 70 s into the outage; after the return | Lockout, s after the return |
+| --- | --- | --- |
+| Neither | 15.9; 31.9 | 194 |
+| The held slots | 12.9; 31.9 | 175 |
+| Also the narrow radius, but only after a withdrawal | 12.2; 31.9 | 175 |
+| The narrow radius alone | 15.7; 31.9 | 183 |
+| **Both** | 5.8; 22.1 | 113 |
+
+| `blackout_48_pumps`, seeds 1 to 6 | Before (seeds 1 to 3) | After | Target |
+| --- | --- | --- | --- |
+| Late messages | 1 to 40 | 0 | 0 |
+| Backlog cleared, s | | 70 to 93 | 120 |
+| Frame rate after 5 minutes | 9.4 to 11.7 | 0.95 to 1.07 | 1.5 |
+| Lockout at the last pump, s after the return | 166 to over 317 | **130**, 112, **124**, **136**, 114, **122** | 120 |
+
+**Cost.** A pump behind a detour of more than 2 further hops and 13 nearer pumps is found after 30 s instead of 4, and later if other pumps have just failed. A failed landmark is replaced after 2 minutes; the second stands in meanwhile.
+
+**Open.** The lockout misses its 120 s on four of six seeds, at 1 or 2 of the 48 pumps. After the return, the summaries and the backlog take 5 packets a second at each node for a minute.
+Where 36 pumps are within five hops of each other, the narrow searches overlap and still fill the tables: the rate is 1.5 to 2.3 times the undisturbed one, against 4.2 before.
+
+**Tests.** `RouteScopeTest.SearchForALostRouteStaysNearItWhileOtherPumpsFail` and `FarRouteTakesTheSlotOfAFailedPumpOnlyAfterTheWithdrawals`. The expected failure `test_frame_rate_returns_after_a_blackout_of_many_pumps` has the 36 close pumps.
+With 8 pumps, `MeshRecoversFromABlackoutDuringARotation` meets all three targets.

@@ -34,3 +34,10 @@ def test_overloaded_pump_gives_its_lockout_answer_in_time(bin_directory):
     last_rotation = [rotation for rotation in rotations if rotation["trigger"] == "rotate"][-1]
     if last_rotation["lockout_s"] > LOCKOUT_LIMIT_S:
         raise KnownIssueError(last_rotation["lockout_s"])
+
+
+@mark_known_issue("the summaries of many pumps wait for the slow channel")
+def test_many_pumps_on_the_slow_radio_give_their_lockout_answer_in_time(bin_directory):
+    for seed in (31008505, 31001885, 31009555, 31003695):
+        report = run_simulation(bin_directory, "--random", seed)
+        check_violations(report, "lockout_deadline", "traffic_flows", "frame_rate")
