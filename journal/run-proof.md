@@ -78,3 +78,23 @@ After any restart of a controller, the owner now asks its standbys (`StandbyInqu
 
 **Cost.** A status and a controller's record have 6 more bytes. A restart of a controller with standbys costs one status, and a query and an answer for each standby, which 13 controllers can share.
 A valve stays dry, with an alarm, if its controller restarts in a run while a standby is dead, or has restarted in that run too.
+
+## Which pumps may have been a standby
+
+A tester found [five faults](bugs/restart-proof-misjudges-standbys.md) in the choice of standbys. The count of tables missed those that a pump skips, an empty record meant both "none" and "unknown", and each doubt was dated at the controller's boot.
+
+The record now stores the table and the count of revocations under which the pump learned the standbys, and whether it has learned any (`StandbyState`). One rule follows: each pump that may have been a standby counts as a close
+at the last time at which it can have been one, unless it answers with an earlier time. For a present standby that is the boot. For a former or an unnamed one it is the controller's confirmation of the present state.
+
+| Option | Result |
+| --- | --- |
+| A status after each order | It changes the traffic of every rotation, also without programs, and a controller that is cut off gives none. Not built. |
+| The standbys from the tables | The pump knows neither a skipped table nor the standbys in a controller's identity. |
+| Date the doubt at the confirmation (chosen) | No new segment. The time is in RAM, so after a restart of the pump its start stands for it. |
+
+After two tables, a pump that has had no open of a run since its start still asks nobody, so a farm without programs sends what it did.
+
+**Cost.** A controller's record has 11 more bytes. A restart in a run leaves a valve dry if unrelated orders in that run could have hidden a standby, or if the pump restarts too and such orders follow the last status.
+In a farm with any move, change of standbys or revocation, a controller whose first known boot is in a run stays dry in it.
+
+**What remains.** The first contact, as above. And if neither end knows of an order when they meet, because the pump was off and the rollback has removed it, nothing names the new standby. A proof would need the farm's latest state before each open. That was not attempted.

@@ -94,6 +94,7 @@ tl::expected<MessageId, SendError> CommandDispatcher::stage_valve_command(
                                                     {}, std::chrono::years{100});
     origin.run_start = context_.clock.get_time() - age;
   }
+  context_.has_run_open |= origin.run_start.has_value();
   stage_command({.destination = destination,
                  .id = id,
                  .kind = MessageKind::kValve,
@@ -276,10 +277,10 @@ StandbyInquirer::Callbacks CommandDispatcher::make_inquirer_callbacks() {
                 const PumpSession* session = find_session(controller);
                 return session ? session->get_valve().get_sender().get_close_time() : Instant{};
               },
-          .handle_result =
-              [this](NodeId controller, Instant close_time) {
+          .handle_answer =
+              [this](NodeId controller, NodeId standby_id, Instant close_time) {
                 prepare_contact(controller);
-                sessions_.at(controller).get_valve().handle_inquiry_result(close_time);
+                sessions_.at(controller).get_valve().handle_standby_answer(standby_id, close_time);
                 schedule_session(controller);
               }};
 }

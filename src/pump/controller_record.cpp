@@ -11,7 +11,7 @@ namespace {
 constexpr std::uint8_t kVersion = 9;
 /// It has no movement count. The migration of a database converts the earlier ones.
 constexpr std::uint8_t kUncountedVersion = 8;
-constexpr std::size_t kMaxRecordBytes = 416;
+constexpr std::size_t kMaxRecordBytes = 427;
 
 /// The offset between two clocks that are read in turn varies by less.
 constexpr auto kMinClockStep = 1s;
@@ -54,7 +54,13 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
       .write_u16(record.valve_movement_count)
       .write_u64(to_underlying(record.verified_boot_stream));
   for (const NodeId standby_id : record.standby_ids) Writer(bytes).write_node_id(standby_id);
-  Writer(bytes).write_u64(record.seen_boot_id).write_u64(record.seen_uptime.count());
+  Writer(bytes)
+      .write_u8(pack_flags({record.has_standby_ids}))
+      .write_u16(record.standby_state.table.version)
+      .write_u32(record.standby_state.table.hash)
+      .write_u32(record.standby_state.revocation_increment)
+      .write_u64(record.seen_boot_id)
+      .write_u64(record.seen_uptime.count());
   record.clones.write_state(bytes);
   return {id, {bytes.begin(), bytes.end()}};
 }
@@ -86,6 +92,8 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
     record.valve_movement_count = reader.read_u16();
     record.verified_boot_stream = StreamId{reader.read_u64()};
     for (NodeId& id : record.standby_ids) id = reader.read_node_id();
+    unpack_flags(reader.read_u8(), {&record.has_standby_ids});
+    record.standby_state = {{reader.read_u16(), reader.read_u32()}, reader.read_u32()};
     record.seen_boot_id = reader.read_u64();
     record.seen_uptime = std::chrono::milliseconds{reader.read_u64()};
   }

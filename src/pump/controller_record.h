@@ -11,6 +11,7 @@
 #include "pump/pump_limits.h"
 #include "pump/pump_store.h"
 #include "pump/reading_state.h"
+#include "pump/standby_state.h"
 #include "pump/valve_observation.h"
 
 namespace fieldmesh {
@@ -62,6 +63,10 @@ struct ControllerRecord {
   bool has_unverified_restart = false;
   /// Those of the last status that followed no such restart.
   StandbyIds standby_ids{};
+  /// False if there has been no such status.
+  bool has_standby_ids = false;
+  /// The state of that status, or else of the first contact.
+  StandbyState standby_state;
   /// When something other than this disk's commands last moved the valve, at the latest.
   WallTime other_pump_command_at{};
   /// When the controller last started with a disk that may lack movements of its valve.

@@ -4,6 +4,14 @@
 
 namespace fieldmesh {
 
+void MovementTracker::record_state(const RevocationState& state, const ControllerRecord& record) {
+  const StandbyState standby_state = make_standby_state(state);
+  if (confirmed_state_ == standby_state) return;
+  const bool precedes_start = !confirmed_state_ && record.state_digest == state.digest;
+  confirmed_at_ = precedes_start ? Instant{} : context_.clock.get_time();
+  confirmed_state_ = standby_state;
+}
+
 void MovementTracker::handle_contact(ControllerRecord& record) const {
   if (!record.history_gap_at) record.history_gap_at = context_.clock.get_time();
   // A clock that was ahead must not cancel opens until it is reached again.
@@ -33,7 +41,8 @@ void MovementTracker::handle_version(ValveVersion version, ControllerRecord& rec
   if (known.boot == version.boot) return;
   end_inquiry();
   if (known == ValveVersion{}) {
-    is_first_boot_unverified_ = true;
+    unverified_first_boot_at_ = context_.clock.get_time();
+    record.standby_state = confirmed_state_.value_or(StandbyState{});
     return;
   }
   record.has_unverified_restart = true;
@@ -52,8 +61,8 @@ void MovementTracker::handle_closed_version(ValveVersion version, ControllerReco
     record.verified_boot_stream = context_.boot_stream;
 }
 
-void MovementTracker::handle_status(const ValveStatus& status, Instant asked_at,
-                                    ControllerRecord& record) {
+void MovementTracker::handle_status(const ValveStatus& status, const StandbyState& state,
+                                    Instant asked_at, ControllerRecord& record) {
   handle_version(status.version, record);
   if (std::exchange(record.has_lost_movements, false)) {
     // A further restart since the gap was found hides nothing.
@@ -61,14 +70,13 @@ void MovementTracker::handle_status(const ValveStatus& status, Instant asked_at,
                                   record.history_gap_at.value_or(kNever));
     record.disk_lost_at = record_foreign_movement(time, ValveOutcome::kPrecedesBoot);
   }
-  verify_restart(status, record);
+  verify_restart(status, state, record);
   has_unlisted_movement_ = !account_movements(status, record);
   sender_.set_movements_undecided(has_unlisted_movement_);
   if (has_unlisted_movement_) return;
   if (!record.has_unverified_restart) {
-    record.standby_ids = status.standby_ids;
-    if (!is_first_boot_unverified_) accounted_until_ = asked_at;
-    table_change_count_ = 0;
+    store_standbys(status.standby_ids, state, record);
+    accounted_until_ = asked_at;
   }
   // The request follows the inventory, which shows the acknowledgements of earlier sessions.
   const RangeRequest& request = record.readings.request;
@@ -76,36 +84,81 @@ void MovementTracker::handle_status(const ValveStatus& status, Instant asked_at,
     record.verified_boot_stream = context_.boot_stream;
 }
 
-void MovementTracker::verify_restart(const ValveStatus& status, ControllerRecord& record) {
+void MovementTracker::verify_restart(const ValveStatus& status, const StandbyState& state,
+                                     ControllerRecord& record) {
   if (inquiry_) return;
   const Instant booted_at = convert_age(status.time.time_since_epoch());
+  const bool is_first_boot_unverified = unverified_first_boot_at_ != Instant::min();
+  unverified_first_boot_at_ = std::min(unverified_first_boot_at_, booted_at);
   record.has_unverified_restart |=
-      is_first_boot_unverified_ && sender_.has_open_of_run_before(booted_at);
+      is_first_boot_unverified && sender_.has_open_of_run_before(booted_at);
   if (!record.has_unverified_restart) return;
-  std::set<NodeId> ids(status.standby_ids.begin(), status.standby_ids.end());
-  ids.insert(record.standby_ids.begin(), record.standby_ids.end());
-  ids.erase(kNoNode);
-  ids.erase(context_.identity.get_id());
-  inquiry_ = {booted_at, status.standby_ids, ids};
-  if (ids.empty()) return handle_inquiry_result(Instant::min(), record);
-  // Neither status names a standby that only a table between them has listed.
-  if (table_change_count_ > 1) return handle_inquiry_result(kNever, record);
-  sender_.hold_runs_before(booted_at);
+
+  // The count has each close of the running boot, and a controller refuses a former standby's close
+  // once it has the order.
+  const bool is_change_dated = state != record.standby_state && state == confirmed_state_;
+  const Instant former_end = is_change_dated ? std::min(confirmed_at_, booted_at) : booted_at;
+  inquiry_ = {.standby_ids = status.standby_ids, .state = state};
+  auto& end_times = inquiry_->pending_end_times;
+  for (const NodeId id : record.standby_ids) end_times[id] = former_end;
+  for (const NodeId id : status.standby_ids) end_times[id] = booted_at;
+  end_times.erase(kNoNode);
+  end_times.erase(context_.identity.get_id());
+
+  // The latest time at which a pump that neither status names may have been a standby.
+  Instant unnamed_end = Instant::min();
+  if (is_first_boot_unverified && state != StandbyState{}) unnamed_end = unverified_first_boot_at_;
+  if (record.has_standby_ids ? !state.is_adjacent_to(record.standby_state)
+                             : state != record.standby_state)
+    unnamed_end = std::max(unnamed_end, former_end);
+  // The controller may have had this pump's later table, on the disk that it has lost.
+  if (state.table != context_.revocations.get_state().assignments.get_table_in_force())
+    unnamed_end = booted_at;
+  // The answers then serve only a run that began after the tables.
+  if (table_change_count_ > 1 && !context_.has_run_open && !end_times.empty()) {
+    end_times.clear();
+    unnamed_end = booted_at;
+  }
+  inquiry_->close_time = find_unaccounted_time(unnamed_end);
+  for (const auto& [id, end_time] : end_times) inquiry_->due_ids.insert(id);
+  advance_inquiry(record);
 }
 
-void MovementTracker::handle_inquiry_result(Instant close_time, ControllerRecord& record) {
+Instant MovementTracker::find_unaccounted_time(Instant time) const {
+  return time > accounted_until_ ? time : std::min(time, unverified_first_boot_at_);
+}
+
+void MovementTracker::handle_answer(NodeId standby_id, Instant close_time,
+                                    ControllerRecord& record) {
   if (!inquiry_) return;
-  // The count has each close of the running boot.
-  const Instant time = std::min(close_time, inquiry_->booted_at);
-  if (time > accounted_until_) {
+  const auto entry = inquiry_->pending_end_times.extract(standby_id);
+  if (entry.empty()) return;
+  inquiry_->close_time =
+      std::max(inquiry_->close_time, find_unaccounted_time(std::min(close_time, entry.mapped())));
+  advance_inquiry(record);
+}
+
+void MovementTracker::advance_inquiry(ControllerRecord& record) {
+  Instant time = inquiry_->close_time;
+  for (const auto& [id, end_time] : inquiry_->pending_end_times) time = std::max(time, end_time);
+  if (!inquiry_->pending_end_times.empty()) return sender_.hold_runs_before(time);
+  if (time != Instant::min()) {
     record.other_pump_command_at =
         std::max(record.other_pump_command_at,
                  record_foreign_movement(time, ValveOutcome::kPrecedesOtherPump));
   }
-  record.standby_ids = inquiry_->standby_ids;
-  record.has_unverified_restart = is_first_boot_unverified_ = false;
-  table_change_count_ = 0;
+  store_standbys(inquiry_->standby_ids, inquiry_->state, record);
+  record.has_unverified_restart = false;
+  unverified_first_boot_at_ = Instant::min();
   end_inquiry();
+}
+
+void MovementTracker::store_standbys(const StandbyIds& ids, const StandbyState& state,
+                                     ControllerRecord& record) {
+  record.standby_ids = ids;
+  record.has_standby_ids = true;
+  record.standby_state = state;
+  table_change_count_ = 0;
 }
 
 void MovementTracker::end_inquiry() {

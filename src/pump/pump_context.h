@@ -57,6 +57,8 @@ struct PumpContext : TransportContext {
   StreamId boot_stream{};
   /// PumpStore::find_steady_clock_begin() at this boot.
   WallTime steady_clock_begin = WallTime::max();
+  /// This boot has been given an open of a program's run.
+  bool has_run_open = false;
 
  private:
   std::uint64_t timestamp_origin_;

@@ -238,6 +238,7 @@ void PumpSession::handle_state_confirmation(bool is_tag_valid) {
 
 void PumpSession::record_state(const RevocationState& state) {
   contact_at_ = context_.clock.get_time();
+  valve_.get_movements().record_state(state, *record_);
   record_->epoch = state.epoch;
   if (std::exchange(record_->state_digest, state.digest) != state.digest)
     context_.observer.on_state_confirmed(controller_, state.epoch);
@@ -289,7 +290,7 @@ void PumpSession::handle_valve_status(const UpHeader& header, ByteView payload,
   } else {
     record_owner_role();
   }
-  valve_.handle_status(*status, header.counter, state.digest);
+  valve_.handle_status(*status, header.counter, state);
 }
 
 void PumpSession::record_standby_role(const UpControl& control) {

@@ -66,7 +66,7 @@ void StandbyInquirer::handle_segment(ByteView segment) {
         standby.send_times.at(nonce) < inquiries_.at(controller).started_at)
       continue;
     standby.answered_at = now;
-    record_answer(standby, controller, now - (age - compute_max_drift(age)));
+    record_answer(peer->id, controller, now - (age - compute_max_drift(age)));
   }
 }
 
@@ -86,12 +86,10 @@ void StandbyInquirer::answer_query(const Certificate& peer, std::uint64_t nonce,
   std::ignore = context_.network.send_to_pump(peer.id, answer);  // The query is repeated.
 }
 
-void StandbyInquirer::record_answer(Standby& standby, NodeId controller, Instant close_time) {
-  standby.query_times.erase(controller);
-  Inquiry& inquiry = inquiries_.at(controller);
-  inquiry.close_time = std::max(inquiry.close_time, close_time);
-  if (--inquiry.pending_count == 0)
-    callbacks_.handle_result(controller, inquiries_.extract(controller).mapped().close_time);
+void StandbyInquirer::record_answer(NodeId standby_id, NodeId controller, Instant close_time) {
+  standbys_.at(standby_id).query_times.erase(controller);
+  if (--inquiries_.at(controller).pending_count == 0) inquiries_.erase(controller);
+  callbacks_.handle_answer(controller, standby_id, close_time);
 }
 
 void StandbyInquirer::run_timers() {
@@ -104,7 +102,7 @@ void StandbyInquirer::run_timers() {
       const Instant silent_since =
           std::max(inquiries_.at(controller).started_at, standby.answered_at);
       if (now >= silent_since + kStandbyTimeout || context_.is_either_revoked(id))
-        record_answer(standby, controller, kNever);
+        record_answer(id, controller, kNever);
     }
     send_query(id, standby);
   }

@@ -16,9 +16,9 @@ class StandbyInquirer {
   struct Callbacks {
     /// Returns the latest time at which a close of this pump may have reached the controller.
     std::function<Instant(NodeId)> get_close_time;
-    /// Ends an inquiry with the latest such time of any standby, on this pump's clock. It is kNever
-    /// if one has not answered.
-    std::function<void(NodeId, Instant)> handle_result;
+    /// Takes a controller, a standby, and that time of the standby on this pump's clock. It is
+    /// kNever if the standby has not answered.
+    std::function<void(NodeId, NodeId, Instant)> handle_answer;
   };
 
   StandbyInquirer(const PumpContext& context, Callbacks callbacks)
@@ -35,7 +35,6 @@ class StandbyInquirer {
   struct Inquiry {
     /// Only the answer to a query from then on counts.
     Instant started_at{};
-    Instant close_time = Instant::min();
     std::size_t pending_count = 0;
   };
   struct Standby {
@@ -50,7 +49,7 @@ class StandbyInquirer {
   /// `ids` is the rest of the query.
   void answer_query(const Certificate& peer, std::uint64_t nonce, Reader& ids);
   void send_query(NodeId standby_id, Standby& standby);
-  void record_answer(Standby& standby, NodeId controller, Instant close_time);
+  void record_answer(NodeId standby_id, NodeId controller, Instant close_time);
 
   const PumpContext& context_;
   Callbacks callbacks_;

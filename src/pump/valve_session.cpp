@@ -101,7 +101,7 @@ void ValveSession::shift_close_time(WallTime::duration step) {
 }
 
 void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counter,
-                                 const StateDigest& state) {
+                                 const RevocationState& state) {
   const Instant now = context_.clock.get_time();
   // The answer to a request of an earlier boot may be a replay.
   const std::optional<Instant> asked_at = context_.find_request_time(status.echo);
@@ -117,14 +117,14 @@ void ValveSession::handle_status(const ValveStatus& status, std::uint16_t counte
     if (sender_.has_queued_close()) handle_departure();
     return;
   }
-  movements_.handle_status(status, *asked_at, *record_);
+  movements_.handle_status(status, make_standby_state(state), *asked_at, *record_);
   // The reports of commands that a move has ended may have gone to the other pump.
   for (const ValveResult& result : status.results) {
     if (record_->is_valve_in_doubt && result.outcome == ValveOutcome::kApplied)
       writes_.stage_valve_outcome(controller_, result.command_id, result.outcome);
   }
   sender_.handle_status(status, *asked_at, *record_);
-  observe_valve(status, state);
+  observe_valve(status, state.digest);
   next_query_at_ = std::max(next_query_at_, now + kMinQueryInterval);
 }
 
@@ -136,8 +136,9 @@ void ValveSession::handle_closed_version(ValveVersion version, std::uint16_t cou
   observe_valve({.version = version}, state);
 }
 
-void ValveSession::handle_inquiry_result(Instant close_time) {
-  movements_.handle_inquiry_result(close_time, *record_);
+void ValveSession::handle_standby_answer(NodeId standby_id, Instant close_time) {
+  movements_.handle_answer(standby_id, close_time, *record_);
+  if (movements_.has_inquiry() && !sender_.has_open_of_run_before(kNever)) return;
   writes_.stage_controller(controller_, *record_);
   // The next request of a held open is no retransmission.
   if (sender_.is_open_next()) sent_plan_.reset();

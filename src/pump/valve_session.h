@@ -41,11 +41,12 @@ class ValveSession {
   void handle_contact();
   /// `counter` is UpHeader::counter of the segment that carried the argument, and `state` is the
   /// one that it was sealed under.
-  void handle_status(const ValveStatus& status, std::uint16_t counter, const StateDigest& state);
+  void handle_status(const ValveStatus& status, std::uint16_t counter,
+                     const RevocationState& state);
   /// As handle_status(), for UpControl::closed_valve_version.
   void handle_closed_version(ValveVersion version, std::uint16_t counter, const StateDigest& state);
-  /// Takes the result of StandbyInquirer. Requires a record.
-  void handle_inquiry_result(Instant close_time);
+  /// Takes an answer of StandbyInquirer. Requires a record.
+  void handle_standby_answer(NodeId standby_id, Instant close_time);
   /// True, once, if the valve is open by a command that this pump does not hold in force.
   [[nodiscard]] bool take_owed_close() { return std::exchange(is_close_owed_, false); }
 

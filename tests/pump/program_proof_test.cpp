@@ -51,6 +51,17 @@ struct ProgramProofTest : testing::Test, HolderTestbed {
     path.settings.drop_filter = {};
     deliver_readings(1);
   }
+  void set_standbys(const std::vector<NodeId>& ids) {
+    apply_order(environment.authority.sign_standbys({{kPumpId, ids}}).value());
+  }
+  /// Starts a run, and restarts the controller in it.
+  void restart_in_new_run() {
+    deliver_readings(1);
+    start = environment.now;
+    run_for(5s);
+    controller.restart_node();
+    run_for(10s);
+  }
   static ValveOutcome get_outcome(const Pump& node, MessageId id) {
     return node.disk.pump_store.find_command(kControllerId, id).value().valve_outcome;
   }
@@ -171,6 +182,103 @@ TEST_F(ProgramProofTest, FormerStandbyIsAskedToo) {
   enable_failover({});
   reconnect_controller();
   EXPECT_FALSE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, StandbyOfASkippedTableEndsTheProof) {
+  set_standbys({pumps[2]->identity.get_id()});
+  ASSERT_TRUE(try_run_open());
+  const auto apply_without_owner = [this](const Pump& node) {
+    const auto order = environment.authority.sign_standbys({{kPumpId, {node.identity.get_id()}}});
+    orders.push_back(order.value());
+    for (Pump* other : std::span(pumps).subspan(1)) other->apply_order(*order);
+    controller.apply_order(*order);
+  };
+  apply_without_owner(standby);
+  hide_standby_close();
+  apply_without_owner(*pumps[2]);
+  pump.restart_node();
+  pump.apply_order(orders.back());
+  reconnect_controller();
+  EXPECT_FALSE(try_run_open());
+}
+
+// Known issue: neither end knows of the order that has named the standby.
+TEST_F(ProgramProofTest, RollbackPastAnOrderThatThePumpLacksHidesAStandbysClose) {
+  set_standbys({});
+  ASSERT_TRUE(try_run_open());
+  const Disk image = controller.disk;
+  const auto order = environment.authority.sign_standbys({{kPumpId, {standby.identity.get_id()}}});
+  standby.apply_order(order.value());
+  controller.apply_order(order.value());
+  fail_over();
+  close_at_standby();
+  replace_disk(controller, image);
+  path.unreachable_ids = {};
+  deliver_readings(1);
+  const bool is_opened = try_run_open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_opened), "is_opened");
+}
+
+TEST_F(ProgramProofTest, StandbyThatIsAddedAndRevokedEndsTheProof) {
+  set_standbys({});
+  ASSERT_TRUE(try_run_open());
+  set_standbys({standby.identity.get_id()});
+  hide_standby_close();
+  revoke_pump(standby);
+  reconnect_controller();
+  EXPECT_FALSE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, StandbyThatIsRemovedBeforeTheFirstStatusEndsTheProof) {
+  hide_standby_close();
+  set_standbys({});
+  reconnect_controller();
+  pump.restart_node();
+  EXPECT_FALSE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, DeadStandbyThatIsRemovedBeforeTheRunDelaysNoOpen) {
+  ASSERT_TRUE(try_run_open());
+  path.silent_ids = {standby.identity.get_id()};
+  set_standbys({});
+  restart_in_new_run();
+  send_run_open();
+  run_for(2s);
+  EXPECT_TRUE(controller.is_valve_open);
+  // The inquiry times out meanwhile.
+  run_for(2min);
+  controller.restart_node();
+  run_for(10s);
+  EXPECT_TRUE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, FormerStandbyThatHasClosedNothingKeepsTheProof) {
+  ASSERT_TRUE(try_run_open());
+  set_standbys({pumps[2]->identity.get_id()});
+  controller.restart_node();
+  run_for(10s);
+  EXPECT_TRUE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, TwoTablesBeforeTheRunKeepTheProof) {
+  ASSERT_TRUE(try_run_open());
+  set_standbys({pumps[2]->identity.get_id()});
+  set_standbys({standby.identity.get_id()});
+  restart_in_new_run();
+  EXPECT_TRUE(try_run_open());
+}
+
+TEST_F(ProgramProofTest, StatusInTheFirstBootCoversAnEarlierRestartOfAStandby) {
+  replace_disk(pump);
+  deliver_readings(1);
+  start = environment.now;
+  run_for(5s);
+  standby.restart_node();
+  run_for(5s);
+  ASSERT_TRUE(try_run_open());
+  controller.restart_node();
+  run_for(10s);
+  EXPECT_TRUE(try_run_open());
 }
 
 TEST_F(ProgramProofTest, RestartOfThePumpDoesNotEndAnInquiry) {

@@ -24,8 +24,9 @@ class ProgramSimulation : HolderTestbed {
  public:
   /// `has_extended_faults` adds edits of the program, and failed writes and a full outbox at the
   /// controller.
-  ProgramSimulation(std::uint64_t seed, bool has_extended_faults)
-      : HolderTestbed(seed), random_(seed) {
+  /// `has_standby_orders` adds orders that add and remove the standby around a failover.
+  ProgramSimulation(std::uint64_t seed, bool has_extended_faults, bool has_standby_orders)
+      : HolderTestbed(seed), random_(seed), has_standby_orders_(has_standby_orders) {
     if (draw_chance(0.7)) enable_failover({standby_.identity.get_id()});
     observe_commits();
     standby_.disk.pump_store.set_commit_observer([this](const PumpBatch& batch) {
@@ -230,7 +231,10 @@ class ProgramSimulation : HolderTestbed {
     constexpr std::array kExtendedFaults{&ProgramSimulation::edit_program,
                                          &ProgramSimulation::fail_controller_writes,
                                          &ProgramSimulation::fill_outbox};
-    if (programs_ && draw_chance(0.35)) {
+    if (has_standby_orders_ && draw_chance(0.5)) {
+      change_standbys(standby_);
+      fail_over();
+    } else if (programs_ && draw_chance(0.35)) {
       (this->*kExtendedFaults[random_() % kExtendedFaults.size()])();
     } else {
       (this->*kFaults[random_() % kFaults.size()])();
@@ -313,9 +317,16 @@ class ProgramSimulation : HolderTestbed {
         } else if (draw_chance(0.5)) {
           restart_controller();
         }
+        change_standbys(*pumps[2]);
         path.unreachable_ids = {};
       });
     });
+  }
+  void change_standbys(const Pump& node) {
+    if (!has_standby_orders_ || draw_chance(0.3)) return;
+    const NodeId id = node.identity.get_id();
+    log_action(fmt::format("order for standby {}", id));
+    apply_order(environment.authority.sign_standbys({{kPumpId, {id}}}).value());
   }
   void move_away() {
     if (current_pump_id != kPumpId) return;
@@ -531,6 +542,7 @@ class ProgramSimulation : HolderTestbed {
   }
 
   std::mt19937_64 random_;
+  bool has_standby_orders_;
   Pump& standby_ = *pumps[1];
   std::string log_;
   std::multimap<Instant, std::function<void()>> repairs_;
@@ -576,7 +588,7 @@ class ProgramSimulation : HolderTestbed {
   Instant reachable_since_stop_{};
 };
 
-void check_seeds(bool has_extended_faults) {
+void check_seeds(bool has_extended_faults, bool has_standby_orders = false) {
   constexpr std::uint64_t kSeedCount = 250;
   // It is 0 unless the tests are shuffled.
   const std::uint64_t first_seed =
@@ -584,7 +596,8 @@ void check_seeds(bool has_extended_faults) {
   for (std::uint64_t seed = first_seed;
        seed < first_seed + kSeedCount && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    std::make_unique<ProgramSimulation>(seed, has_extended_faults)->run_and_check();
+    std::make_unique<ProgramSimulation>(seed, has_extended_faults, has_standby_orders)
+        ->run_and_check();
   }
 }
 
@@ -592,6 +605,10 @@ TEST(ProgramFaultTest, RunKeepsItsInvariants) { check_seeds(/*has_extended_fault
 
 TEST(ProgramFaultTest, RunKeepsThemUnderEditsAndAFailingController) {
   check_seeds(/*has_extended_faults=*/true);
+}
+
+TEST(ProgramFaultTest, RunKeepsThemUnderOrdersThatChangeTheStandbys) {
+  check_seeds(/*has_extended_faults=*/false, /*has_standby_orders=*/true);
 }
 
 }  // namespace
