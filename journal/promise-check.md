@@ -663,7 +663,8 @@ An audit listed the exemptions that are wider than their reason. Each narrowing 
 The last one first failed seeds 39 and, with clock steps, 34. In both, an unacknowledged reading was corrupt, and a pump had stored the other disk's reading with that sequence number.
 A corrupt record has no series, so no node can tell the two apart. It was in no `complete` interval, but also in no `missing` one, and in seed 34 a second pump showed it as `elsewhere`. So a corruption after a lost disk still exempts the earlier readings.
 
-One exemption is new. A valve may stay dry if its controller has restarted in the run, and another pump was down or cut off: it then [has no proof](run-proof.md#asking-the-standbys).
+One exemption is new. A valve may stay dry if its controller has restarted in the run, and it then [has no proof](run-proof.md#asking-the-standbys): another pump has restarted since the last opening, an outage of it or a partition of 30 s overlaps the inquiry,
+or orders may have hidden a standby. A history names no standbys and no paths, so any other pump and any such partition counts.
 
 | Not narrowed | Why |
 | --- | --- |

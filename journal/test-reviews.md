@@ -424,3 +424,15 @@ A model that had written none of them reviewed these, by reading unless a run is
 | The other changed tests of interference, overload and catch-up | Stricter |
 
 With a `[history]`, `adoption_deadline` can also fail falsely in a partition, because it counts the history's ids as rotations. The generator's rule that one node keeps its disk was not reviewed.
+
+## The inquiry of the standbys and the narrowed promise check
+
+A tester who had written none of the changes reviewed them, and ran the old and the new checker on four histories. The corrections have their own histories in `test_promise_check.py`, and no second review.
+
+| Change | Verdict |
+| --- | --- |
+| New exemption `lacks_standby_proof` | **Too wide, and narrowed** to [the manual's cases](promise-check.md#narrowing-the-exemptions). It excused a dry valve after a pause of 1 s of any other pump, and after any heal, even with one pump. It gains one case with the manual: orders that may have hidden a standby. |
+| A result may stay `waiting` or `open` after a later lost disk | **Looser, and restored.** The loss must again come within 60 s of the run's end. |
+| Any earlier move excuses `refused` after a lost disk | **Looser for closes, and restored** for them. By reading. |
+| `may_refuse` counts a fault until 1 s after the reply | Stricter, except for a reply later than 29 s. **Restored:** both limits apply. By reading. |
+| `ControllerRefusesTheClose...`, the two `*UnnoticedFailover*` tests, three histories, `check_losses_are_counted` and the other narrowings | As strict or stricter. By reading. |

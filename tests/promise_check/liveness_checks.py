@@ -113,7 +113,8 @@ def may_refuse(history: History, refusal: Event) -> bool:
         refusal["destination"], source, time_s, reply_s
     ):
         return True
-    return history.is_interrupted(source, time_s, reply_s + FAULT_LEAD_S)
+    end_s = min(reply_s + FAULT_LEAD_S, time_s + DELIVERY_DEADLINE_S)
+    return history.is_interrupted(source, time_s, end_s)
 
 
 def count_restored_messages(history: History, refusal: Event) -> int:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import groupby, pairwise, zip_longest
 
-from history import Event, History, Violation
+from history import ADOPTION_DEADLINE_S, Event, History, Violation
 
 # Two clocks of one host, and the rounding of a remaining time.
 CLOCK_TOLERANCE_S = 0.1
@@ -22,8 +22,14 @@ MAX_TRANSIT_S = 30
 RECOVERY_S = 60
 # A daemon starts its clock this soon after the record of its restart.
 BOOT_TIME_S = 5
+# An inquiry fails after this time without an answer.
+STANDBY_TIMEOUT_S = 60
+# Its queries back off and a route returns late, so an outage of this length can fail it.
+MIN_STANDBY_OUTAGE_S = 30
 PENDING_RESULTS = ("waiting", "open")
 FAILED_RESULTS = ("partial", "interrupted", "missed", "unknown")
+# The open was withdrawn, or has waited for a standby's answer.
+UNPROVEN_RESULTS = ("interrupted", "missed", "partial")
 
 
 @dataclass
@@ -106,7 +112,7 @@ class RunChecker:
                 if not self.is_true_result(batch, controller, result):
                     openings = self.list_batch_openings(batch, controller)
                     yield Violation("program_result", f"its openings are {openings}", context)
-                if result != "watered" and not self.has_cause(batch, controller):
+                if result != "watered" and not self.has_cause(batch, controller, result):
                     yield Violation("program_waters", "no fault explains it", context)
 
     def check_timetable(self) -> Iterator[Violation]:
@@ -197,7 +203,8 @@ class RunChecker:
                 return bool(self.pauses)
             case "waiting" | "open":
                 # The run's record is gone.
-                return self.history.has_lost_disk(self.pump, self.reports[-1]["request_s"])
+                report_s = self.reports[-1]["request_s"]
+                return self.history.has_lost_disk(self.pump, report_s, self.end_s + RECOVERY_S)
             case "interrupted":
                 return self.may_be_interrupted(batch, controller)
         return self.may_be_unknown(batch, controller)
@@ -230,18 +237,62 @@ class RunChecker:
         )
 
     def lacks_standby_proof(self, batch: Event, controller: int) -> bool:
-        """The controller has restarted in the run, and another pump could not answer for it."""
-        history, start_s, end_s = self.history, self.start_s - BOOT_TIME_S, batch["end_s"]
+        """The controller has restarted in the run, and docs/programs.md then denies the proof.
+
+        The history names no standbys, so each other pump counts as one.
+        """
+        history, start_s = self.history, self.start_s - BOOT_TIME_S
         standbys = history.pumps - {self.pump}
-        return bool(history.list_restarts(controller, start_s, end_s)) and (
-            any(history.is_interrupted(pump, start_s, end_s) for pump in standbys)
-            or any(
-                fault["action"] == "heal" and start_s <= fault["t"] <= end_s + RECOVERY_S
-                for fault in history.by_type["fault"]
-            )
+        for restart in history.list_restarts(controller, start_s, batch["end_s"]):
+            boot_s = restart["t"]
+            # Each opening follows a status.
+            openings = (o for o in self.openings[controller] if o.start_s < boot_s)
+            status_s = max((o.earliest_s for o in openings), default=None)
+            since_s = start_s if status_s is None else max(start_s, status_s - MAX_TRANSIT_S)
+            # The pump asks at once if it has had a status, and otherwise before the open.
+            end_s = boot_s + RECOVERY_S + STANDBY_TIMEOUT_S
+            if status_s is None or history.is_interrupted(self.pump, boot_s, end_s):
+                end_s = batch["end_s"]
+            end_s = min(end_s, batch["end_s"])
+            if self.has_unnamed_standby(controller, status_s, boot_s) or any(
+                history.list_restarts(pump, since_s, end_s) or self.is_silent(pump, boot_s, end_s)
+                for pump in standbys
+            ):
+                return True
+        return False
+
+    def is_silent(self, standby: int, start_s: float, end_s: float) -> bool:
+        """Returns whether a long outage of `standby`, or a long partition, overlaps the times."""
+        history = self.history
+        faults = history.by_type["fault"]
+        for fault in faults:
+            begin_s, until_s = fault["t"], fault["t"] + MIN_STANDBY_OUTAGE_S
+            if fault["action"] == "partition":
+                heals = (f["t"] for f in faults if f["action"] == "heal" and f["t"] > begin_s)
+                is_long = min(heals, default=math.inf) >= max(until_s, start_s)
+            else:
+                is_long = standby in fault["nodes"] and history.is_down(
+                    standby, begin_s + CLOCK_TOLERANCE_S, max(until_s, start_s)
+                )
+            if is_long and begin_s <= end_s:
+                return True
+        return False
+
+    def has_unnamed_standby(self, controller: int, status_s: float | None, boot_s: float) -> bool:
+        """Two orders follow the last status, or one without a status, and one concerns the run."""
+        history = self.history
+        since_s = -math.inf if status_s is None else status_s - ADOPTION_DEADLINE_S
+        orders = (f for f in history.by_type["fault"] if f["action"] == "revoke" or "pump_id" in f)
+        times = [order["t"] for order in orders if since_s <= order["t"] <= boot_s + RECOVERY_S]
+        if len(times) < (1 if status_s is None else 2):
+            return False
+        return (
+            times[-1] >= self.start_s - ADOPTION_DEADLINE_S
+            or history.has_adopted(controller, self.start_s, boot_s + RECOVERY_S)
+            or bool(history.list_restarts(self.pump, self.start_s, boot_s + RECOVERY_S))
         )
 
-    def has_cause(self, batch: Event, controller: int) -> bool:
+    def has_cause(self, batch: Event, controller: int, result: str) -> bool:
         """A fault of the previous batch is one too, because a silent valve counts as open."""
         history, start_s, end_s = self.history, batch["start_s"] - RECOVERY_S, batch["end_s"]
         nodes = {self.pump, controller}
@@ -256,7 +307,7 @@ class RunChecker:
             or self.has_lost_disk(end_s)
             # A later loss can take the result, but not the water.
             or (self.has_lost_disk() and self.is_true_result(batch, controller, "watered"))
-            or self.lacks_standby_proof(batch, controller)
+            or (result in UNPROVEN_RESULTS and self.lacks_standby_proof(batch, controller))
             or self.list_closes(controller, end_s)
             or history.has_lost_disk(controller, self.start_s, end_s)
             or history.is_moved(controller, self.pump, self.start_s, end_s)

@@ -92,9 +92,9 @@ class ValveStateChecker:
         if is_disturbed and (state == "unknown" or (state == "cancelled" and not is_close)):
             return True
         if state == "refused":
-            # A pump that catches up passes through the earlier moves again.
+            # A pump that catches up passes through the earlier moves again. It must keep a close.
             has_lost_disk = self.history.has_lost_disk(pump, start_s - ADOPTION_DEADLINE_S, end_s)
-            moved_s = -math.inf if has_lost_disk else start_s
+            moved_s = -math.inf if has_lost_disk and not is_close else start_s
             is_moved = self.history.is_moved(self.valve.controller, pump, moved_s, end_s)
             return is_moved or is_misdirected(self.history, request)
         if state == "duplicate":

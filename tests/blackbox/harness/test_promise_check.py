@@ -168,6 +168,7 @@ def create_late_thief_read(disk_loss_s):
         ([], [REFUSAL, FILL_DISK], set()),
         ([], [REFUSAL | dict(reason="internal", reply_s=40.5), *LATER_PAUSE], set()),
         ([], [REFUSAL | {"reason": "internal"}, *LATER_PAUSE], {"traffic_flows"}),
+        ([], [REFUSAL | dict(t=5, reason="internal", reply_s=41), *LATER_PAUSE], {"traffic_flows"}),
         ([], [REFUSAL | dict(reason="outbox_full", queued_count=1000)], {"traffic_flows"}),
         ([], [LOCKOUT, SUBMIT | {"stored_by": [2]}], set()),
         ([], [LOCKOUT | {"t": 11.5}], {"lockout_true"}),
@@ -242,6 +243,7 @@ STANDBY_REFUSAL = create_request(50, "open", "e", node=4, reason="standby_only")
 OWN_REVOCATION = [REVOKE | {"nodes": [2]}, dict(t=25, event="revocation", node=2, revoked=[2])]
 CLOSED_BY = [create_report(33, OPEN, "applied", closed_by=name) for name in ("restart", "failsafe")]
 PUMP_START = RESTART | dict(t=31, disk="keep")
+EARLIER_MOVES = [MOVE | {"t": -200}, MOVE | dict(t=-150, pump_id=1)]
 EARLY_END = [OPENING | {"last_s": 23}, create_sample(24, 25)]
 CONTROLLER_BOOT = RESTART | dict(t=20.5, nodes=[2], disk="keep")
 LATER_CLOSE = create_request(42, "close", "d", node=4)
@@ -292,6 +294,11 @@ LOST_CONTROLLER_DISK = [RESTART | dict(t=35, nodes=[2]), *RERUN, LATER_CLOSE]
         ([], [create_report(23, OPEN, "unknown")], {"valve_final"}),
         ([CLOSE_REPORT], [PUMP_START, create_report(32, CLOSE, "cancelled")], {"valve_outcome"}),
         ([CLOSE_REPORT], [PUMP_START, create_report(32, CLOSE, "refused")], {"valve_outcome"}),
+        (
+            [CLOSE_REPORT],
+            [*EARLIER_MOVES, RESTART | {"t": 15}, create_report(32, CLOSE, "refused")],
+            {"valve_outcome", "R5"},
+        ),
         ([OPENING], [*EARLY_END, PUMP_START | {"t": 23}], {"valve_open"}),
         ([OPENING], [*EARLY_END, PUMP_START | {"t": 21.5}], set()),
         ([], [OPEN | dict(t=19, request_id="z", action="cancel")], {"message_id"}),
@@ -411,6 +418,7 @@ PROGRAM_ALARM = dict(t=199, event="alarms", node=1, codes=["program_incomplete"]
 SECOND_WATERING = [create_program_sample(2, 111, 118, 7), create_program_sample(2, 118.1, 200)]
 LATE_WATERING = [create_program_sample(2, 0, 40), create_program_sample(2, 40.1, 109, 68.9)]
 PUMP_LOSS = RESTART | dict(t=185, nodes=[1])
+LATE_PUMP_LOSS = PUMP_LOSS | {"t": 195}
 EARLY_PUMP_LOSS = RESTART | dict(t=0.5, nodes=[1])
 STATION_START = dict(t=50, event="station_start", node=1)
 CONTROLLER_PAUSE = [fault | {"t": fault["t"] - 15} for fault in LATER_PAUSE]
@@ -449,6 +457,8 @@ OTHER_WATERING = [WATERING | {"node": 4}, WATERED | {"node": 4}]
         (PROGRAM_HISTORY[1:], [create_run("missed"), PUMP_LOSS], {"program_waters", "R5"}),
         ([RUN], [create_run("unknown", time_s=190), PUMP_LOSS], {"R5"}),
         ([RUN], [create_run("open", time_s=190), PUMP_LOSS], {"program_result", "R5"}),
+        ([RUN], [create_run("open", time_s=190), LATE_PUMP_LOSS], {"program_result", "R5"}),
+        ([RUN], [create_run("open", time_s=50), LATE_PUMP_LOSS], {"program_result", "R5"}),
         ([], [PROGRAM_ALARM, EARLY_PUMP_LOSS], {"program_alarm"}),
         (
             [IRRIGATION],
@@ -469,6 +479,45 @@ OTHER_WATERING = [WATERING | {"node": 4}, WATERED | {"node": 4}]
 def test_checker_reports_the_violated_program_promise(tmp_path, removed, added, expected):
     added = [event for event in PROGRAM_HISTORY if event not in removed] + added
     assert check_history(tmp_path, [], added) == expected
+
+
+def create_outage(node, start_s, end_s, actions=("pause", "resume")):
+    faults = zip((start_s, end_s), actions)
+    return [FILL_DISK | dict(t=time_s, action=action, nodes=[node]) for time_s, action in faults]
+
+
+SECOND_PUMP = MOVE | dict(t=-200, nodes=[5])
+STANDBY_RESTART = RESTART | dict(t=22, nodes=[4], disk="keep")
+PARTITION = ("partition", "heal")
+
+
+@pytest.mark.parametrize(
+    ("added", "is_excused"),
+    [
+        ([SECOND_PUMP], False),
+        ([SECOND_PUMP, STANDBY_RESTART], True),
+        ([SECOND_PUMP, STANDBY_RESTART | {"t": 5}], False),
+        ([SECOND_PUMP, *create_outage(4, 24, 90)], True),
+        ([SECOND_PUMP, *create_outage(4, 115, 116)], False),
+        ([SECOND_PUMP, *create_outage(4, -50, 22)], False),
+        ([SECOND_PUMP, *create_outage(6, 24, 90, PARTITION)], True),
+        ([SECOND_PUMP, *create_outage(6, 24, 30, PARTITION)], False),
+        (create_outage(6, 110, 170, PARTITION), False),
+        ([SECOND_PUMP | {"t": 22}], True),
+    ],
+)
+def test_checker_excuses_a_dry_valve_only_without_standby_proof(tmp_path, added, is_excused):
+    """Controller 2 restarts in the first step, and stays dry in the second."""
+    run = create_run(time_s=199)
+    run["batches"] = [
+        dict(start_s=20, end_s=100, step=1, results=[]),
+        dict(start_s=100, end_s=120, step=2, results=[(2, "interrupted")]),
+    ]
+    events = [PROGRAM | {"steps": [["South", 80], ["North", 20]]}, run, PROGRAM_ALARM, *added]
+    events += [create_program_sample(2, 0, 200), RESTART | dict(t=25, nodes=[2], disk="keep")]
+    # The revocation of VALID_HISTORY would be an order around the run's start.
+    removed = [event for event in VALID_HISTORY if 10 <= event["t"] <= 12]
+    assert check_history(tmp_path, removed, events) == (set() if is_excused else {"program_waters"})
 
 
 IMAGE = dict(t=20, event="update_file", kind="image", serial=1, version="v1", digest="aa")
