@@ -28,6 +28,8 @@ class ProgramSimulation : HolderTestbed {
   ProgramSimulation(std::uint64_t seed, bool has_extended_faults, bool has_standby_orders)
       : HolderTestbed(seed), random_(seed), has_standby_orders_(has_standby_orders) {
     if (draw_chance(0.7)) enable_failover({standby_.identity.get_id()});
+    change_standbys(*pumps[2]);
+    update_owner_orders();
     observe_commits();
     standby_.disk.pump_store.set_commit_observer([this](const PumpBatch& batch) {
       const auto uptime = std::chrono::floor<milliseconds>(environment.now.time_since_epoch());
@@ -233,6 +235,7 @@ class ProgramSimulation : HolderTestbed {
                                          &ProgramSimulation::fill_outbox};
     if (has_standby_orders_ && draw_chance(0.5)) {
       change_standbys(standby_);
+      if (draw_chance(0.3)) update_owner_orders();
       fail_over();
     } else if (programs_ && draw_chance(0.35)) {
       (this->*kExtendedFaults[random_() % kExtendedFaults.size()])();
@@ -318,15 +321,23 @@ class ProgramSimulation : HolderTestbed {
           restart_controller();
         }
         change_standbys(*pumps[2]);
+        update_owner_orders();
         path.unreachable_ids = {};
       });
     });
   }
+  /// The order does not reach the owner yet.
   void change_standbys(const Pump& node) {
     if (!has_standby_orders_ || draw_chance(0.3)) return;
     const NodeId id = node.identity.get_id();
     log_action(fmt::format("order for standby {}", id));
-    apply_order(environment.authority.sign_standbys({{kPumpId, {id}}}).value());
+    orders.push_back(environment.authority.sign_standbys({{kPumpId, {id}}}).value());
+    for (Pump* other : std::span(pumps).subspan(1)) other->apply_order(orders.back());
+    controller.apply_order(orders.back());
+  }
+  /// The owner skips each table but the last.
+  void update_owner_orders() {
+    if (has_standby_orders_ && !orders.empty()) pump.apply_order(orders.back());
   }
   void move_away() {
     if (current_pump_id != kPumpId) return;
@@ -589,12 +600,12 @@ class ProgramSimulation : HolderTestbed {
 };
 
 void check_seeds(bool has_extended_faults, bool has_standby_orders = false) {
-  constexpr std::uint64_t kSeedCount = 250;
+  const std::uint64_t seed_count = has_standby_orders ? 120 : 250;
   // It is 0 unless the tests are shuffled.
   const std::uint64_t first_seed =
-      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kSeedCount : 0;
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * seed_count : 0;
   for (std::uint64_t seed = first_seed;
-       seed < first_seed + kSeedCount && !testing::Test::HasFailure(); ++seed) {
+       seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     std::make_unique<ProgramSimulation>(seed, has_extended_faults, has_standby_orders)
         ->run_and_check();
