@@ -92,7 +92,7 @@ at the last time at which it can have been one, unless it answers with an earlie
 | The standbys from the tables | The pump knows neither a skipped table nor the standbys in a controller's identity. |
 | Date the doubt at the confirmation (chosen) | No new segment. The time is in RAM, so after a restart of the pump its start stands for it. |
 
-After two tables, a pump that has had no open of a run since its start still asks nobody, so a farm without programs sends what it did.
+After two tables, a pump that has had no open of a run since its start still asks nobody, so a farm without programs sends what it did: 60 seeds of `sim --random --moves` have identical histories.
 
 **Cost.** A controller's record has 11 more bytes. A restart in a run leaves a valve dry if unrelated orders in that run could have hidden a standby, or if the pump restarts too and such orders follow the last status.
 In a farm with any move, change of standbys or revocation, a controller whose first known boot is in a run stays dry in it.

@@ -12,4 +12,4 @@
 
 Reading found a twin: a standby that one order adds and the next revokes (`StandbyThatIsAddedAndRevokedEndsTheProof`).
 
-**Fix and cost:** [one rule for all of them](../run-proof.md#which-pumps-may-have-been-a-standby). `ProgramFaultTest` had no order that changes the standbys, and now has a set of seeds with them.
+**Fix and cost:** [one rule for all of them](../run-proof.md#which-pumps-may-have-been-a-standby). `ProgramFaultTest` had no order that changes the standbys, and now has a set of seeds with them, in which the owner skips tables. The old code fails P4 on seed 1.
