@@ -65,25 +65,19 @@ Result<NodeIdSet> adopt_duty_ids(const DutyOptions& options, AuthorityState& sta
   return list_pending_ids(node, state.ledger);
 }
 
-/// Returns the sentence of the confirmation that explains --void.
-std::string describe_voiding(const DutyOptions& options) {
-  if (options.void_serial == 0) return "";
-  return fmt::format(
-      " It voids the duty keys up to serial {}: a device that only they have revoked can get the "
-      "network key again, unless the root revokes it too.",
-      options.void_serial);
-}
-
-/// Asks to confirm `action` and the revocations of `intent`, and signs it.
+/// Asks to confirm the revocations of `intent`, and signs it. `action` describes the effect on the
+/// duty key, unless a repeated delegation decides that.
 Result<Signing> sign_duty_intent(const DutyOptions& options, AuthorityState& state,
                                  OrderIntent intent, const std::string& action) {
   intent.has_implicit_ids = options.order_list_file.empty();
   FIELDMESH_TRY(check_order_file(options.order_file));
   const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
   FIELDMESH_TRY_ASSIGN(OrderPreview preview, preview_order(registry, state, intent));
-  if (!preview.text.empty()) preview.text += '\n';
-  FIELDMESH_TRY(confirm_order(state, preview.text + action + describe_voiding(options),
-                              options.is_confirmed));
+  if (!preview.repeats_delegation) {
+    if (!preview.text.empty()) preview.text += '\n';
+    preview.text += action + describe_voiding(options.void_serial);
+  }
+  FIELDMESH_TRY(confirm_order(state, preview.text, options.is_confirmed));
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   FIELDMESH_TRY_ASSIGN(std::vector<SignedOrder> orders, authority.sign_orders(preview.intent));
   record_listed_ids(state, preview.listed_ids);

@@ -44,6 +44,20 @@ void list_assignments(const SiteRegistry& registry, const AssignmentMap& previou
   }
 }
 
+bool repeats_delegation(const OrderIntent& intent, const OrderPlan& plan) {
+  return !intent.delegation && plan.orders.back().draft.kind == OrderKind::kDelegation;
+}
+
+std::string describe_repeated_delegation(const DutyLedger& duty) {
+  const bool is_cancellation = duty.get_newest().state.get_delegation().id_limit == 0;
+  return fmt::format(
+      "WARNING: the order repeats the {} with serial {}, which nodes may lack. That ends every "
+      "earlier duty key.{} {}, run `fieldmesh authority delegate` afterwards.",
+      is_cancellation ? "cancellation" : "delegation", duty.get_serial(),
+      describe_voiding(duty.get_void_serial()),
+      is_cancellation ? "For a new key" : "If the key file of that serial is lost");
+}
+
 std::string format_preview(const SiteRegistry& registry, const OrderLedger& ledger,
                            const OrderIntent& intent, const OrderPlan& plan) {
   const NodeIdSet listed_ids = plan.list_ids();
@@ -71,10 +85,8 @@ std::string format_preview(const SiteRegistry& registry, const OrderLedger& ledg
   if (plan.has_table()) list_assignments(registry, table, next.table, lines);
   if (intent.standbys || next.standbys != ledger.get_assignments().standbys)
     lines.push_back("The order sets these standbys:\n" + format_standbys(registry, next.standbys));
-  if (!intent.delegation && plan.orders.back().draft.kind == OrderKind::kDelegation) {
-    lines.push_back(fmt::format("The order repeats the duty key's serial {}.",
-                                plan.ledger.get_duty().get_serial()));
-  }
+  if (repeats_delegation(intent, plan))
+    lines.push_back(describe_repeated_delegation(plan.ledger.get_duty()));
   if (!plan.ended_move_ids.empty()) {
     lines.push_back(fmt::format(
         "WARNING: nodes have no room for this order beside every move, so it ends the moves of {} "
@@ -111,6 +123,14 @@ std::string name_device(const SiteRegistry& registry, NodeId id) {
   return site->name.empty() ? text : fmt::format("{} at site {:?}", text, site->name);
 }
 
+std::string describe_voiding(std::uint16_t void_serial) {
+  if (void_serial == 0) return "";
+  return fmt::format(
+      " It voids the duty keys up to serial {}: a device that only they have revoked can get the "
+      "network key again, unless the root revokes it too.",
+      void_serial);
+}
+
 std::string format_id_summary(std::span<const NodeId> ids) {
   const std::size_t shown_count = std::min<std::size_t>(ids.size(), 20);
   std::string text = fmt::to_string(fmt::join(ids.first(shown_count), ", "));
@@ -138,6 +158,7 @@ Result<OrderPreview> preview_order(const SiteRegistry& registry, const Authority
   preview.text = format_preview(registry, state.ledger, intent, plan);
   preview.listed_ids = plan.list_ids();
   preview.ended_move_ids = plan.ended_move_ids;
+  preview.repeats_delegation = repeats_delegation(intent, plan);
   return preview;
 }
 

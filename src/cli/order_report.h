@@ -13,6 +13,8 @@ struct OrderPreview {
   NodeIdSet listed_ids;
   /// The moves that end to make room.
   std::vector<NodeId> ended_move_ids;
+  /// The order carries a pending delegation, which `text` describes.
+  bool repeats_delegation = false;
   /// To be passed to Authority::sign_orders().
   OrderIntent intent;
 };
@@ -23,6 +25,8 @@ void add_order_file_option(CLI::App& command, std::string& order_file);
 
 /// Returns the role, the id and the site.
 std::string name_device(const SiteRegistry& registry, NodeId id);
+/// Returns the sentence that explains --void, after a space, or nothing for serial 0.
+std::string describe_voiding(std::uint16_t void_serial);
 /// Lists the first 20 of `ids`, and counts the others.
 std::string format_id_summary(std::span<const NodeId> ids);
 /// Returns one line for each pump.

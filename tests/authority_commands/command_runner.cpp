@@ -46,8 +46,8 @@ CommandResult run_authority_command(const std::string& command) {
                                          static_cast<int>(arguments.size()), arguments.data());
   std::cout.rdbuf(standard_output);
   std::cerr.rdbuf(standard_error);
-  if (output.str().empty()) return {exit_code, {{"error", errors.str()}}};
-  return {exit_code, nlohmann::ordered_json::parse(output.str())};
+  if (output.str().empty()) return {exit_code, {{"error", errors.str()}}, errors.str()};
+  return {exit_code, nlohmann::ordered_json::parse(output.str()), errors.str()};
 }
 
 }  // namespace fieldmesh::test

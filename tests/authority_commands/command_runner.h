@@ -9,6 +9,7 @@ namespace fieldmesh::test {
 struct CommandResult {
   int exit_code = 0;
   nlohmann::ordered_json json;
+  std::string standard_error;
 };
 
 /// Splits `command` at spaces, adds --json, and supplies the passphrases.

@@ -188,6 +188,31 @@ TEST_F(CommandTest, TakeOverRepeatsARefusedCancellation) {
   EXPECT_EQ(farm.get_log().get_duty_log().get_void_serial(), 1);
 }
 
+TEST_F(CommandTest, PreviewOfATakeOverTellsWhetherTheDutyKeyEnds) {
+  using testing::AllOf;
+  using testing::HasSubstr;
+  using testing::Not;
+  std::uint32_t id = 20;
+  const auto preview_take_over = [&](const std::string& unsubmitted_command) {
+    farm.provision_rows(fmt::format("{},controller,0,,0\n", ++id));
+    farm.submit_command(fmt::format("authority delegate {}.key --limit 5", id));
+    farm.submit_duty_order(
+        farm.run_command(fmt::format("revoke --duty-key {0}.key {0} --yes", id)));
+    if (!unsubmitted_command.empty()) farm.run_command(unsubmitted_command + " --yes");
+    farm.has_unknown_duty_order = false;
+    const CommandResult result =
+        run_authority_command("authority take-over --yes " + farm.write_order_list());
+    farm.submit_orders(result.json);
+    return result.standard_error;
+  };
+  const auto keeps_key = HasSubstr("keeps what remains");
+  EXPECT_THAT(preview_take_over(""), AllOf(keeps_key, Not(HasSubstr("WARNING"))));
+  EXPECT_THAT(preview_take_over("authority delegate next.key --limit 5"),
+              AllOf(Not(keeps_key), HasSubstr("ends every earlier duty key")));
+  EXPECT_THAT(preview_take_over("authority cancel-duty-key --void 1"),
+              AllOf(Not(keeps_key), HasSubstr("cancellation"), HasSubstr("up to serial 1")));
+}
+
 TEST_F(CommandTest, WithdrawalRemovesTheIdFromTheSiteList) {
   const auto read_list = [] { return Json::parse(std::ifstream("identities/sites.json")); };
   farm.run_command("revoke 11 --yes");
