@@ -81,6 +81,9 @@ void ContactRecorder::date_contacts(ConfirmationTable& table) const {
   for (TableEntry& entry : table) {
     if (entry.is_confirmed()) continue;
     const std::optional<Instant> contact_at = find_contact_time(entry.id);
+    // The snapshot still has that contact, whereas a later step of the clock has shifted `entry`.
+    const TableEntry* const earlier = find_table_entry(snapshot_->controllers, entry.id);
+    if (!contact_at && earlier != nullptr) entry.value = earlier->value;
     const WallTime time = to_snapshot_time(contact_at.value_or(started_at_));
     const WallTime stored_time = entry.get_last_seen_time();
     // A stored time that agrees stays, so that an order changes no entry of a long silent device.

@@ -128,3 +128,19 @@ def test_step_of_the_clock_changes_no_contacts_age(station, step_s, is_pump_rest
     assert "outbox_filling" not in station.get_alarms()
     pump = station.mesh.connect_client(PUMP)
     assert pump.call_method("pump_status", pump=PUMP)["silent_controllers"] == []
+
+
+@pytest.mark.parametrize("step_s", [7200, -7200])
+def test_step_after_an_order_changes_no_age_in_the_lockout(station, run_on_node, step_s):
+    station.deliver_readings(b"last contact")
+    station.mesh.stop_node(RELAY)
+    clock = FakeClock(station)
+    clock.start_pump()
+    order_path = station.mesh.network / "revoke.order"
+    run_on_node(PUMP, "submit", order_path, "--timeout=1", expected_status=1)
+    clock.set_offset(step_s)
+    # The pump builds its table again within this time.
+    time.sleep(5)
+    answer = json.loads(run_on_node(PUMP, "lockout", "--json", expected_status=1).stdout)
+    (entry,) = [entry for entry in answer["unconfirmed_controllers"] if entry["id"] == RELAY]
+    assert 0 <= (answer["time_us"] - entry["last_seen_us"]) / 1e6 < 100
