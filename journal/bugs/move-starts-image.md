@@ -15,3 +15,9 @@
 **Cost.** An activation that 0.4.0 has signed no longer selects the controllers that were moved to its pump, or that its pump has inherited. Sign it again.
 
 **Test.** `test_no_move_starts_an_image`.
+
+## What remains
+
+A tester found that a single move still changes the selection. After `move 11 --to 2`, `activate --pump 1` leaves controller 11 `staged`, and a later `move 11 --to 1` makes it install the image.
+A move away after the signing deselects a controller. `Updater::find_selectable_pump()` reads the present table, and an activation has no way to exclude an id or to name a table.
+A fix needs one of those in the firmware, which has almost no code space left, and none was tried. Two cases of `test_no_move_starts_an_image` are expected failures.

@@ -17,3 +17,11 @@ A withheld image costs two frames on each link. The release date is that of `pac
 
 **Tests.** `LineThatWasOffDuringACancellationStartsNoImage`, `RestartDelaysAnActivationOnlyIfEveryNeighborHasRestarted`, `WithheldImageStopsTheActivationBeyondTheNeighborsOfItsSource`,
 `test_activation_of_a_superseded_image_is_refused`, `test_daemon_installs_an_earlier_version_only_if_it_is_signed_after_its_release`, `test_withheld_update.py`.
+
+## What remains
+
+A tester found that a node which boots after the notice installs the older image. Each node passes the notice on once, and a node that boots without an activation sends no query.
+`Updater::handle_link_change()` could send the notice to each new neighbour while an image is withheld. That was not tried, as the firmware has almost no code space left.
+`WithheldImageStopsTheActivationAtANodeThatWasOff` is the expected failure.
+
+By reading, `announce_withheld_image()` also ignores a second withheld image, and a node that fetches the activation from a restarted neighbour skips the 3 minutes.

@@ -3,12 +3,14 @@
 import os
 
 import pytest
+from support.known_issues import KnownIssueError, mark_known_issue
 from support.local_mesh import ROSTER, SCENARIO
 from support.update_files import UpdateSigner, get_firmware_status, start_with_installer
 
 ENVIRONMENT = os.environ | {"FIELDMESH_PASSPHRASE": "passphrase of the test network"}
 # Pump 1 has the controllers 2 to 4. Pump 5 has none.
 CONTROLLER_IDS = (2, 3, 4)
+PRESENT_TABLE_ISSUE = mark_known_issue("a controller finds its own move in the present table")
 
 
 @pytest.fixture
@@ -30,6 +32,8 @@ def provisioned_network(run_fieldmesh, tmp_path):
         ("move 3 --to 5", 5, "rotate", [3]),
         ("move 3 --to 5", 1, "rotate", [2, 4]),
         ("replace 1 --with 9", 9, "rotate", [2, 3, 4]),
+        pytest.param("move 3 --to 5", 1, "move 3 --to 1", [2, 4], marks=PRESENT_TABLE_ISSUE),
+        pytest.param("rotate", 1, "move 3 --to 5", [2, 3, 4], marks=PRESENT_TABLE_ISSUE),
     ],
 )
 def test_no_move_starts_an_image(
@@ -52,4 +56,7 @@ def test_no_move_starts_an_image(
             run_on_node(node_id, "firmware", "stage", path)
     submit_order(later_order)
     states = {id: get_firmware_status(local_mesh, id)["state"] for id in CONTROLLER_IDS}
-    assert [id for id, state in states.items() if state != "staged"] == expected_ids
+    selected_ids = [id for id, state in states.items() if state != "staged"]
+    if set(selected_ids) ^ set(expected_ids) == {3}:
+        raise KnownIssueError(f"the later order leaves controller 3 {states[3]}")
+    assert selected_ids == expected_ids

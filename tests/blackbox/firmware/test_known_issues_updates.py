@@ -8,6 +8,7 @@ from support.known_issues import KnownIssueError, mark_known_issue
 ISSUES = {
     "RelayWithoutTheOrderPassesNoImageToTheThief": "the frozen frames carry no revocation state",
     "ReportOfAnotherImageWithTheSameSerialDiffers": "a report names only the image's serial",
+    "WithheldImageStopsTheActivationAtANodeThatWasOff": "a node passes the notice on only once",
 }
 
 

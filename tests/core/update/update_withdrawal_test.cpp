@@ -197,6 +197,23 @@ TEST_F(UpdateWithdrawalTest, WithheldImageStopsTheActivationBeyondTheNeighborsOf
   EXPECT_EQ(get_state(*leaf), ImageState::kStaged);
 }
 
+// An open issue, which test_known_issues_updates.py runs.
+TEST_F(UpdateWithdrawalTest, DISABLED_WithheldImageStopsTheActivationAtANodeThatWasOff) {
+  NodeDevice& pump = add_node(to_underlying(kMeshPumpId));
+  NodeDevice& relay = add_node(2, {pump.id});
+  activate_image(pump);
+  mesh.run_for(2min);
+  pump.get_pump().get_quarantine().start_quarantine(/*is_restored=*/true,
+                                                    {.revoked_ids = {NodeId{9}}});
+  stage_update(pump, sign_image(mesh.authority, 4));
+  mesh.run_for(15s);
+  NodeDevice& leaf = add_node(3, {relay.id});
+  mesh.run_for(2min);
+  ASSERT_FALSE(get_updater(relay).is_activation_due());
+  ASSERT_EQ(get_state(leaf), ImageState::kActivating);
+  EXPECT_FALSE(get_updater(leaf).is_activation_due()) << "the known issue shows";
+}
+
 TEST_F(UpdateWithdrawalTest, CancellationReachesANodeOfAnotherVersionPromptly) {
   NodeDevice& source = add_node(2);
   NodeDevice& relay = add_node(3, {source.id});
