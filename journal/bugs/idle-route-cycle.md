@@ -61,3 +61,17 @@ The expected failure runs 60 seeds of that first.
 
 **After the changes of links and routing for the district,** the five-node scenario under interference has no cycle in 400 seeds, against 12 at d79490c0, and the three random seeds have none. Which change ended it was not traced, and the
 campaign was not repeated. Seed 7019789 now has a late refill, and is an expected failure of its own. Its scenario violates some check on 4 of 8 seeds, both before and after.
+
+**A later campaign** of 10,000 scenarios had five cycles. [Forged beacons](forged-rank-closes-cycle.md) caused four.
+
+## Open: a saturated yard
+
+In seed 31002054, a yard of 170 nodes is partitioned, and 97 of them restart together. No thief is active yet.
+Nodes 137 and 64 keep the restarted node 158 as their next hop, or fall back on it, with its advert from before the restart. Node 158 selects
+a descendant of one and then of the other, so it is on two cycles in turn, from 50 to 85 s.
+
+Node 158 has no new session with either, and their links to it stay ready for 31 s or more after its boot. On this channel, `Router::verify_next_hops()` adds 80 to 130 s to the
+17 s of silence after which it queries a next hop, and statuses are background frames. We did not trace whether the restart warning reached the two nodes.
+
+Nothing was changed. A limit that ignores contention is the attempt above, which may delay the readings of every yard.
+The expected failure is `test_loop_in_a_saturated_yard_ends_within_30_s`.

@@ -60,6 +60,9 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
     sender->sampled_at = received.received_at;
   }
 
+  // A forged beacon may have taken the counter of this one.
+  if (is_authentic && is_same_boot && beacon->counter == sender->session.beacon_counter)
+    router_.detect_false_rank(*sender, beacon->adverts);
   environment_.count_drop(is_authentic ? DropReason::kReplay : DropReason::kUnknownKey);
   const bool shows_restart = is_authentic && !is_same_boot;
   const bool has_newer_state = compare_epoch(*beacon) > 0;

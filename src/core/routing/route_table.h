@@ -31,8 +31,8 @@ struct Route {
   /// From the last advert of `next_hop`.
   BootTag boot_tag{};
   std::uint8_t request_count = 0;
-  /// A beacon in the name of `next_hop` has retracted the route.
-  bool is_retraction_unverified = false;
+  /// A beacon in the name of `next_hop` has retracted the route, or may have had a false rank.
+  bool is_advert_unverified = false;
   /// Since the last RouteTable::expire_adverts(): whether the route has had a next hop, and the
   /// neighbours that have advertised it.
   bool was_reachable = false;

@@ -66,7 +66,6 @@ void Router::handle_frame(const AuthenticatedFrame& frame) {
 }
 
 void Router::handle_beacon_adverts(const Neighbor& sender, const RouteAdverts& adverts) {
-  const Instant now = environment_.get_time();
   const auto defer_retraction = [&](const RouteAdvert& advert) {
     if (advert.cost != kInfiniteCost) return false;
     Route* route = table_.find_route(advert.pump_id);
@@ -74,8 +73,7 @@ void Router::handle_beacon_adverts(const Neighbor& sender, const RouteAdverts& a
         route->next_hop != sender.index || !is_active(*route)) {
       return false;
     }
-    route->is_retraction_unverified = true;
-    schedule_request(*route, now);
+    query_next_hop(*route);
     return true;
   };
   RouteAdverts accepted;
@@ -86,7 +84,31 @@ void Router::handle_beacon_adverts(const Neighbor& sender, const RouteAdverts& a
   handle_adverts(sender, accepted);
 }
 
+void Router::query_next_hop(Route& route) {
+  route.is_advert_unverified = true;
+  schedule_request(route, environment_.get_time());
+}
+
+void Router::detect_false_rank(const Neighbor& sender, const RouteAdverts& adverts) {
+  const auto has_rank_risen = [&](const RouteAdvert& advert) {
+    const Route* route = table_.find_route(advert.pump_id);
+    if (route == nullptr) return false;
+    const RouteAdvert stored = table_.get_advert(*route, sender.index);
+    return stored.cost != kInfiniteCost && stored.distance.is_better_than(advert.distance) &&
+           stored.distance.get_sequence() == advert.distance.get_sequence();
+  };
+  // In a dense layout, the queries of all the nodes that hear one beacon would delay traffic.
+  if (suspicions_.has_seen_false_rank || links_.scheduler.is_dense() ||
+      std::ranges::none_of(adverts, has_rank_risen))
+    return;
+  suspicions_.has_seen_false_rank = true;
+  for (Route& route : table_.get_routes()) {
+    if (route.is_reachable() && !is_own(route)) query_next_hop(route);
+  }
+}
+
 void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts) {
+  detect_false_rank(sender, adverts);
   update_link_cost(sender);
   for (RouteAdvert advert : suspicions_.filter_adverts(sender, adverts)) {
     if (advert.search_seconds > 0) handle_search(advert);
@@ -246,6 +268,7 @@ void Router::handle_link_change(const LinkEvent& event) {
 void Router::handle_state_change() {
   transit_request_budget_ = {};
   sequence_jump_budget_ = kSequenceJumpBudget;
+  suspicions_.has_seen_false_rank = false;
   for (Route& route : table_.get_routes()) {
     route.polled_neighbors.clear();  // An answer of the new epoch has counted as a retraction.
     // The packets that have used it may have been a thief's.
@@ -297,10 +320,11 @@ void Router::update_route(Route& route) {
   if (route.is_reachable()) route.scope.last_rank = route.distance.get_rank();
   if (&route == &get_home_route())
     monitor_.set_uplink(route.is_reachable() ? std::optional(route.next_hop) : std::nullopt);
-  if (route.is_reachable() && (!was_reachable || route.next_hop != previous_next_hop) &&
-      environment_.is_low_power() &&
-      links_.restart_watch.repeat_announcement(environment_.get_time())) {
-    monitor_.announce_restart(route.next_hop);
+  if (route.is_reachable() && (!was_reachable || route.next_hop != previous_next_hop)) {
+    if (environment_.is_low_power() &&
+        links_.restart_watch.repeat_announcement(environment_.get_time()))
+      monitor_.announce_restart(route.next_hop);
+    if (suspicions_.has_seen_false_rank) query_next_hop(route);
   }
 
   if (route.is_reachable() != was_reachable) {

@@ -19,6 +19,9 @@ class Router final : public FrameSource {
   /// only causes a request. The answer is a route update, which nobody else can forge.
   void handle_beacon_adverts(const Neighbor& sender, const RouteAdverts& adverts);
   void handle_adverts(const Neighbor& sender, const RouteAdverts& adverts);
+  /// An honest node's rank never rises under one sequence number. If `adverts` show such a rise,
+  /// an earlier advert of `sender` was false, and false ranks can close a cycle of next hops.
+  void detect_false_rank(const Neighbor& sender, const RouteAdverts& adverts);
   void discard_adverts(NeighborIndex index);
   /// Handles kRouteUpdate and kRouteRequest.
   void handle_frame(const AuthenticatedFrame& frame);
@@ -69,6 +72,8 @@ class Router final : public FrameSource {
   bool is_acceptable(const RouteAdvert& advert, const Route* route) const;
   bool is_excessive_jump(const Neighbor& sender, const RouteAdvert& advert,
                          const Route* route) const;
+  /// Requests a route update from the next hop of `route`.
+  void query_next_hop(Route& route);
   void handle_request(const Neighbor& sender, const RouteRequest& request);
   /// After a retraction by the next hop, discards the feasible adverts if all are from weak links.
   /// They are probably stale too, and their retractions can take seconds.

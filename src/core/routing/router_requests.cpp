@@ -184,7 +184,7 @@ void Router::transmit_next(Instant now) {
   const bool is_own_request = is_starved(route);
   const bool has_request = is_own_request || !route.requesters.empty();
   Neighbor& next_hop = links_.neighbors[route.next_hop];
-  const bool is_unverified = std::exchange(route.is_retraction_unverified, false);
+  const bool is_unverified = std::exchange(route.is_advert_unverified, false);
   const bool is_keep_due = std::exchange(route.scope.is_keep_request_due, false);
   if ((is_unverified || is_keep_due) && next_hop.state == LinkState::kReady) {
     if (has_request) schedule_request(route, now);

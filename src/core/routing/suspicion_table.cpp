@@ -118,20 +118,27 @@ bool SuspicionTable::has_other_next_hop(const Neighbor& sender, const RouteAdver
 
 bool SuspicionTable::is_new_candidate(const Neighbor& sender, const RouteAdvert& advert) const {
   const Route* route = routes_.find_route(advert.pump_id);
-  if (route == nullptr || advert.cost == kInfiniteCost || sender.id == advert.pump_id) return false;
+  if (route == nullptr) return false;
   const int link_cost = routes_.get_link_cost(sender.index);
   const Cost baseline = baselines.get_baseline(*route);
-  const int rank = advert.distance.get_rank();
-  if (baseline == 0 || advert.cost > kNearPumpCost || rank + link_cost >= baseline + kUnitCost)
-    return false;
   // Further from the pump, ranks change too often to ask, and only a large lie is implausible.
+  return baseline != 0 && advert.cost <= kNearPumpCost &&
+         advert.distance.get_rank() + link_cost < baseline + kUnitCost &&
+         lowers_rank(sender, advert);
+}
+
+bool SuspicionTable::lowers_rank(const Neighbor& sender, const RouteAdvert& advert) const {
+  const Route* route = routes_.find_route(advert.pump_id);
+  if (route == nullptr || advert.cost == kInfiniteCost || sender.id == advert.pump_id) return false;
   // A rank is a lower bound of the cost, and only a false one can close a loop.
   const int known_rank = routes_.get_advertised_distance(*route, sender.index).get_rank();
-  return rank + kMinCostGain < known_rank;
+  return advert.distance.get_rank() + kMinCostGain < known_rank;
 }
 
 bool SuspicionTable::accept_beacon_advert(const Neighbor& sender, const RouteAdvert& advert) {
-  if (!is_implausible(sender, advert) && !is_new_candidate(sender, advert)) return true;
+  const bool needs_update =
+      has_seen_false_rank ? lowers_rank(sender, advert) : is_new_candidate(sender, advert);
+  if (!needs_update && !is_implausible(sender, advert)) return true;
   query_advert(sender, advert.pump_id);
   return false;
 }

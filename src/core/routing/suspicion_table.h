@@ -103,6 +103,8 @@ class SuspicionTable {
   CostBaselines baselines;
   /// The RouteChecker sends it.
   std::optional<AdvertQuery> pending_query;
+  /// Set by Router::detect_false_rank() until the next state. No beacon lowers a rank meanwhile.
+  bool has_seen_false_rank = false;
 
  private:
   static constexpr std::size_t kCapacity = 10;
@@ -118,6 +120,8 @@ class SuspicionTable {
   }
   /// True if `advert` lowers the rank of its sender into the best next hops of a stable route.
   bool is_new_candidate(const Neighbor& sender, const RouteAdvert& advert) const;
+  /// True if `advert` lowers the known rank of its sender by about one hop or more.
+  bool lowers_rank(const Neighbor& sender, const RouteAdvert& advert) const;
   bool has_other_next_hop(const Neighbor& sender, const RouteAdvert& advert) const;
   void query_advert(const Neighbor& sender, NodeId pump_id);
   Suspicion* find_entry(NodeId neighbor_id, NodeId pump_id);

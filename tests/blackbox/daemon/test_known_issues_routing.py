@@ -210,6 +210,21 @@ def test_loop_under_interference_ends_within_30_s(bin_directory: Path, tmp_path:
         assert not run_simulation(bin_directory, "--random", seed)["violations"]
 
 
+def test_forged_beacons_cause_no_lasting_loop(bin_directory: Path) -> None:
+    for seed in (31011865, 31008574, 31015177):
+        assert not run_simulation(bin_directory, "--random", seed)["violations"]
+
+
+@mark_known_issue("a dense layout does not verify the ranks in beacons")
+def test_forged_beacons_cause_no_lasting_loop_in_a_yard(bin_directory: Path) -> None:
+    check_violations(run_simulation(bin_directory, "--random", 31017806), "routing_loop")
+
+
+@mark_known_issue("a saturated yard delays the queries that detect a restarted next hop")
+def test_loop_in_a_saturated_yard_ends_within_30_s(bin_directory: Path) -> None:
+    check_violations(run_simulation(bin_directory, "--random", 31002054), "routing_loop")
+
+
 @mark_known_issue("an overloaded cluster with thieves and interference can miss an adoption")
 def test_overloaded_field_is_refilled_without_a_loop(bin_directory: Path) -> None:
     """A late refill or a loop fails the test."""
