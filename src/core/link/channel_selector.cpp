@@ -27,6 +27,15 @@ constexpr unsigned kHandshakeSearchFailureCount = 4;
 /// Collisions beside a busy pump stay below that.
 constexpr int kContraryWeight = 3;
 constexpr int kFailingExcess = 12;
+/// An answer and then this long without a unicast end a loss burst, so two bursts do not add up.
+constexpr Duration kExcessTimeout = 1s;
+
+/// A link below kMinSnrDb fails without any interference. The probes of a lost link last for hours,
+/// and search kAlternateControlChannel by themselves.
+bool is_expected_to_answer(const Neighbor& neighbor) {
+  return neighbor.quality.get_signal() >= kMinSnrDb &&
+         (neighbor.is_alive() || !neighbor.has_session());
+}
 
 }  // namespace
 
@@ -147,11 +156,14 @@ void ChannelSelector::record_result(const Neighbor* neighbor, const TransmitResu
   if (result.failed_channel != kControlChannel) record_failed_channel(result.failed_channel);
   if (neighbor == nullptr || result.status == TransmitStatus::kCancelled) return;
   record_control_result(neighbor->index, result);
-  if (!result.used_alternate_control) count_failure(result);
+  if (!result.used_alternate_control && is_expected_to_answer(*neighbor)) count_failure(result);
 }
 
 void ChannelSelector::count_failure(const TransmitResult& result) {
-  if (failure_excess_ == 0) failing_since_ = environment_.get_time();
+  const Instant now = environment_.get_time();
+  if (now >= excess_expires_at_) failure_excess_ = 0;
+  excess_expires_at_ = result.answered_at ? now + kExcessTimeout : kNever;
+  if (failure_excess_ == 0) failing_since_ = now;
   // Near known interference, the retries already alternate between the channels.
   const bool is_unexplained = result.status == TransmitStatus::kNoAcknowledgement &&
                               !result.answered_at && !result.was_channel_busy &&

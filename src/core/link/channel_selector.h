@@ -57,6 +57,8 @@ class ChannelSelector {
   Instant probe_at_{};
   /// When `failure_excess_` was last zero.
   Instant failing_since_{};
+  /// When `failure_excess_` becomes zero, unless another unicast ends before.
+  Instant excess_expires_at_ = kNever;
   RateLimiter<kBeaconSearchRate> beacon_search_budget_;
   RateLimiter<kWeakLinkSearchRate> weak_link_search_budget_;
   RateLimiter<kSuspectSearchRate> suspect_search_budget_;

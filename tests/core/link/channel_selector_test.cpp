@@ -9,6 +9,8 @@ namespace {
 
 class ChannelSelectorTest : public testing::Test {
  protected:
+  ChannelSelectorTest() { neighbor.quality.set_signal(20); }
+
   TransmitRequest build_request() {
     TransmitRequest request;
     selector.choose_control_channel(neighbor, /*is_awake=*/false, request);
@@ -70,6 +72,30 @@ TEST_F(ChannelSelectorTest, ControlChannelFailsOnlyIfNoCollisionExplainsTheFailu
   EXPECT_FALSE(selector.is_control_channel_failing());
   record_control_unicasts(1000);
   EXPECT_TRUE(selector.is_control_channel_failing());
+}
+
+TEST_F(ChannelSelectorTest, LinkBelowTheMinimumSignalDoesNotMakeTheControlChannelFail) {
+  neighbor.quality.set_signal(kMinSnrDb - 1);
+  record_control_unicasts(1000);
+  EXPECT_FALSE(selector.is_control_channel_failing());
+}
+
+TEST_F(ChannelSelectorTest, LostLinkDoesNotMakeTheControlChannelFail) {
+  neighbor.state = LinkState::kSilent;
+  record_control_unicasts(1000);
+  EXPECT_FALSE(selector.is_control_channel_failing());
+}
+
+TEST_F(ChannelSelectorTest, SeparateLossBurstsDoNotMakeTheControlChannelFail) {
+  for (int burst_index = 0; burst_index < 3; ++burst_index) {
+    for (int count = 0; count < 20; ++count) {
+      selector.record_result(&neighbor, {.status = TransmitStatus::kNoAcknowledgement});
+      EXPECT_FALSE(selector.is_control_channel_failing());
+      mesh.run_for(10ms);
+    }
+    selector.record_result(&neighbor, {.answered_at = environment.get_time()});
+    mesh.run_for(10s);
+  }
 }
 
 TEST_F(ChannelSelectorTest, BeaconSearchesHaveABudgetInEachState) {
