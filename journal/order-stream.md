@@ -56,7 +56,8 @@ Shorter request timeouts, and fewer orders in a burst, were worse.
 - A hop takes about 0.15 s. While a node applies an order, copies of the last burst fill its receive queue, and it loses the next order's head.
 - Small orders pass at 4 to 8 a second. A node verifies a whole burst before it relays or answers, because it has no RAM to hold one.
 - In a grid, repairs can take more air than the flood: 68,000 requests beside 59,000 broadcasts in one run.
-- In `--random 22000055`, one node of a yard that lacks a full log fetches it by unicast amid other faults, and adopts after about 100 s. It was not traced further.
+- In `--random 22000055`, one node of a yard that lacks a full log fetches it by unicast amid other faults, and adopts 73 s after its restart.
+  The yard is overloaded, so half of the answers fail and a burst of 8 chunks takes 1 to 2 s. One order of 34 chunks took 34 s, because it twice started again from its head while new orders arrived. No fix was tried.
 - A chain has links of 8 dB without an alternative, and each loss burst on any link stops everything behind it.
 
 A buffer of one group, which would allow relaying before the checks and keeping chunks after a gap, needs 1 KB of RAM. It was not tried.

@@ -13,7 +13,9 @@ and 60% carried range requests, each the answer to another retry. Two defects th
 Both seeds then completed their refills, in each of the three builds that were tried. The three changes were not measured apart.
 
 **Open.** 7019789 now misses an adoption, in a cluster with interference, an overload and seven thieves. That is not new: with ten radio seeds, its first 107 s miss one in 3 runs before these changes and in 4 after.
-It was not traced. `test_overloaded_field_is_refilled_without_a_loop` is its expected failure.
+In a trace, the late cluster had its own pump, and links of 8 to 14 dB to the rest. Interference of 7 dB broke most of their exchanges on channel 0.
+The pump found the channel congested at two thirds of its transmissions and clear at 2%, and congestion forbids searches of channel 8. The cluster got its first order after 37 s, and then had several more to catch up with.
+No fix was tried, because searches on a congested channel [have slowed a busy cell](../second-control-channel.md) before. `test_overloaded_field_is_refilled_without_a_loop` is its expected failure.
 
 **Cost.** A relay compares each packet with its queue. An insider can forge a newer copy, and so destroy a packet that has waited for 1 s at an honest relay. It could already redirect that origin's reverse path.
 

@@ -18,6 +18,8 @@ event = [
 # One pump at 250 kbit/s is offered 2.5 times its capacity.
 OVERLOAD_SEED = 21000022
 LOCKOUT_LIMIT_S = 120
+# Small layouts with an order, and links that stay blocked.
+LOST_LINK_SEEDS = (31000228, 31000850)
 
 
 @mark_known_issue("the searches for close pumps overlap, and keep the route tables full")
@@ -41,3 +43,9 @@ def test_many_pumps_on_the_slow_radio_give_their_lockout_answer_in_time(bin_dire
     for seed in (31008505, 31001885, 31009555, 31003695):
         report = run_simulation(bin_directory, "--random", seed)
         check_violations(report, "lockout_deadline", "traffic_flows", "frame_rate")
+
+
+@mark_known_issue("the probes of a lost link search the second control channel every 16 s")
+def test_probes_of_a_lost_link_keep_the_frame_rate(bin_directory):
+    for seed in LOST_LINK_SEEDS:
+        check_violations(run_simulation(bin_directory, "--random", seed), "frame_rate")
