@@ -30,10 +30,10 @@ constexpr int kFailingExcess = 12;
 /// An answer and then this long without a unicast end a loss burst, so two bursts do not add up.
 constexpr Duration kExcessTimeout = 1s;
 
-/// A link below kMinSnrDb fails without any interference. The probes of a lost link last for hours,
-/// and search kAlternateControlChannel by themselves.
+/// A link below kGoodSnrDb fails for seconds without interference, and the probes of a lost link
+/// last for hours. Both search kAlternateControlChannel by themselves.
 bool is_expected_to_answer(const Neighbor& neighbor) {
-  return neighbor.quality.get_signal() >= kMinSnrDb &&
+  return neighbor.quality.get_signal() >= kGoodSnrDb &&
          (neighbor.is_alive() || !neighbor.has_session());
 }
 

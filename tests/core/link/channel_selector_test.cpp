@@ -74,8 +74,8 @@ TEST_F(ChannelSelectorTest, ControlChannelFailsOnlyIfNoCollisionExplainsTheFailu
   EXPECT_TRUE(selector.is_control_channel_failing());
 }
 
-TEST_F(ChannelSelectorTest, LinkBelowTheMinimumSignalDoesNotMakeTheControlChannelFail) {
-  neighbor.quality.set_signal(kMinSnrDb - 1);
+TEST_F(ChannelSelectorTest, LinkWithAPoorSignalDoesNotMakeTheControlChannelFail) {
+  neighbor.quality.set_signal(kGoodSnrDb - 1);
   record_control_unicasts(1000);
   EXPECT_FALSE(selector.is_control_channel_failing());
 }
