@@ -223,6 +223,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [Insiders could leave a link with two keys](link-keeps-different-keys.md)
 - [A pump blocked a listed relay while its other controllers were lent](listed-relay-blocked-during-loan.md)
 - [The end of a loan failed the wrong commands](loan-end-fails-commands.md)
+- [`lockout` added a step back of the clock to a controller's silence](lockout-age-follows-clock-step.md)
 - ["All reachable" called running devices silent](lockout-excuses-running-devices.md)
 - [The lockout answer forgot devices that it had counted](lockout-forgets-heard-devices.md)
 - [The lockout answer forgot a spare pump](lockout-forgets-spare-pump.md)
@@ -340,6 +341,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A reset made an image `running` before its confirmation was durable](reset-skips-confirmation-sync.md)
 - [A restart before the first refill made a cursor skip readings](restart-before-refill-skips-readings.md)
 - [A controller's restart forgot which messages had been read](restart-forgets-read-messages.md)
+- [The proof after a restart misjudged who had been a standby](restart-proof-misjudges-standbys.md)
 - [A restart made a waiting pump serve a withheld image](restart-releases-withheld-image.md)
 - [The warning of a restart caused queries for minutes](restart-warning-lasts-for-minutes.md)
 - [A cursor skipped readings after a restore of a disk that 0.3.0 had started empty](restore-before-refill-skips-readings.md)
@@ -431,6 +433,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [After a power cut of many pumps, summaries saturated the mesh without end](summary-storm.md)
 - [After a suspend of its host, a pump took an old record for a new one](suspended-pump-accepts-old-record.md)
 - [The controller table showed a valve's stored position after a restart on a failing disk](table-ignores-unstored-doubt.md)
+- [`take-over` retired the duty key, and its preview denied that](take-over-retires-duty-key.md)
 - [A theft soon after a former pump's revocation raises a false `readings_lost`](theft-after-revoked-pump-claims-loss.md)
 - [Several revoked thieves delay a yard's traffic](thieves-jam-yard.md)
 - [A truncated database started, and a backup verified a damaged index](truncated-database-starts.md)
