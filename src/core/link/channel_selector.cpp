@@ -33,8 +33,12 @@ constexpr Duration kExcessTimeout = 1s;
 /// A link below kGoodSnrDb fails for seconds without interference, and the probes of a lost link
 /// last for hours. Both search kAlternateControlChannel by themselves.
 bool is_expected_to_answer(const Neighbor& neighbor) {
-  return neighbor.quality.get_signal() >= kGoodSnrDb &&
-         (neighbor.is_alive() || !neighbor.has_session());
+  return neighbor.quality.get_signal() >= kGoodSnrDb && neighbor.state != LinkState::kSilent;
+}
+
+/// Not inlined, because each copy of its 64-bit divisions takes space in the firmware.
+[[gnu::noinline]] Duration get_visit_interval(const Environment& environment) {
+  return environment.get_visit_interval();
 }
 
 }  // namespace
@@ -80,12 +84,12 @@ void ChannelSelector::choose_control_channel(const Neighbor& neighbor, bool is_a
   if (!request.start) return set_search_strobe(request);
   request.start->interval = environment_.get_sample_interval();
   request.max_attempt_count =
-      static_cast<std::uint8_t>(environment_.get_visit_interval() / request.start->interval);
+      static_cast<std::uint8_t>(get_visit_interval(environment_) / request.start->interval);
 }
 
 void ChannelSelector::set_search_strobe(TransmitRequest& request) const {
   request.strobe_duration =
-      environment_.get_visit_interval() + environment_.settings.profile.get_visit_window();
+      get_visit_interval(environment_) + environment_.settings.profile.get_visit_window();
   request.max_attempt_count = 1;
 }
 
