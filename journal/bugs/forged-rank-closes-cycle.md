@@ -15,7 +15,10 @@ the adverts that the router applies, and in a dropped beacon that has the last a
 - asks its next hops, and each that it selects later, for a sealed update;
 - answers a beacon that lowers a rank by about one hop with a query, instead of applying it.
 
-The first three seeds now violate no check. To verify every fall of a rank would need no evidence, but would add queries to every honest mesh. We did not try that.
+The first three seeds now violate no check. With the radio seeds 1 to 36, the scenario of 31008574 had a cycle in 24 runs and that of 31011865 in 4. Now neither has one.
+In 102 short random scenarios, 89 have the same radio totals, 13 send 17% fewer to 9% more frames, and no verdict changes.
+
+To verify every fall of a rank would need no evidence, but would add queries to every honest mesh. We did not try that.
 
 **Cost.** About 300 bytes of firmware code, and the queries near an insider.
 
