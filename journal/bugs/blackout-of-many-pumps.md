@@ -58,7 +58,7 @@ A single search of the whole mesh undoes the gain, because it lasts for hours an
 **Cost.** A pump behind a detour of more than 2 further hops and 13 nearer pumps is found after 30 s instead of 4, and later if other pumps have just failed. A failed landmark is replaced after 2 minutes; the second stands in meanwhile.
 
 **Open.** The lockout misses its 120 s on four of six seeds, at 1 or 2 of the 48 pumps. After the return, the summaries and the backlog take 5 packets a second at each node for a minute.
-Where 36 pumps are within five hops of each other, the narrow searches overlap and still fill the tables: the rate is 1.5 to 2.3 times the undisturbed one, against 4.2 before.
+Where 36 pumps are within five hops of each other, the narrow searches overlap and still fill the tables: the rate was 1.5 to 2.3 times the undisturbed one, against 4.2 before. Since the [false beacon searches](false-beacon-searches.md) ended, 2 of 11 seeds exceed the bound.
 
 **Tests.** `RouteScopeTest.SearchForALostRouteStaysNearItWhileOtherPumpsFail` and `FarRouteTakesTheSlotOfAFailedPumpOnlyAfterTheWithdrawals`. The expected failure `test_frame_rate_returns_after_a_blackout_of_many_pumps` has the 36 close pumps.
 With 8 pumps, `MeshRecoversFromABlackoutDuringARotation` meets all three targets.

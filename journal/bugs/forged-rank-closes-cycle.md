@@ -27,6 +27,6 @@ To verify every fall of a rank would need no evidence, but would add queries to 
 ## What remains
 
 - The rule is off in a dense layout. With it, seed 31017806 had no cycle, but sent 12% more frames and had 9 late messages, and the yard of seed 763178 also missed its
-  lockout deadline. Those are single runs, so chance is not excluded. The expected failure is `test_forged_beacons_cause_no_lasting_loop_in_a_yard`.
+  lockout deadline. Those are single runs, so chance is not excluded. The expected failure is `test_loop_in_a_yard_ends_within_30_s`.
 - A forged rank holds until the node has seen a rise. If only one beacon is forged, that takes until the victim's next beacon, up to 40 s.
 - A forged sequence number is no rise, and the simulated thief does not forge one in another node's name.

@@ -74,4 +74,4 @@ Node 158 has no new session with either, and their links to it stay ready for 31
 17 s of silence after which it queries a next hop, and statuses are background frames. We did not trace whether the restart warning reached the two nodes.
 
 Nothing was changed. A limit that ignores contention is the attempt above, which may delay the readings of every yard.
-The expected failure is `test_loop_in_a_saturated_yard_ends_within_30_s`.
+The expected failure is `test_loop_in_a_yard_ends_within_30_s`. Later changes of the links shifted its seeds: only 31014922, which was not traced, shows a cycle now.

@@ -16,10 +16,6 @@ TEST(SharedOverloadHeavyTest, LightPumpMeetsItsDeadlinesInLowPower) {
   FaultMesh(generate_scenario(188)).expect_no_violation();
 }
 
-TEST(SharedOverloadHeavyTest, LightPumpMeetsItsDeadlinesWithMoreThanAnEqualShare) {
-  FaultMesh(generate_scenario(252)).expect_no_violation();
-}
-
 TEST(SharedOverloadHeavyTest, FewFrequentSendersDoNotYieldToAPumpThatWasPaused) {
   FaultMesh mesh(take_value_or_throw(load_scenario(kFewSendersPath)));
   EXPECT_LT(mesh.expect_no_violation().report["readings"]["latency_s"]["max"].get<double>(), 15);

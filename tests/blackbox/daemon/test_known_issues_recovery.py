@@ -25,17 +25,23 @@ LOST_LINK_SEEDS = (31000228, 31000850)
 @mark_known_issue("the searches for close pumps overlap, and keep the route tables full")
 def test_frame_rate_returns_after_a_blackout_of_many_pumps(bin_directory, tmp_path):
     path = write_scenario(tmp_path, BLACKOUT_SCENARIO)
-    for seed in range(1, 4):
+    for seed in (5, 11, 1, 2, 3):
         report = run_simulation(bin_directory, path, "--seed", seed)
         check_violations(report, "frame_rate", "lockout_deadline", "traffic_flows")
 
 
 @mark_known_issue("a lost confirmation is repeated only by a reading, which waits in the backlog")
-def test_overloaded_pump_gives_its_lockout_answer_in_time(bin_directory):
-    rotations = run_simulation(bin_directory, "--random", OVERLOAD_SEED)["rotations"]
-    last_rotation = [rotation for rotation in rotations if rotation["trigger"] == "rotate"][-1]
-    if last_rotation["lockout_s"] > LOCKOUT_LIMIT_S:
-        raise KnownIssueError(last_rotation["lockout_s"])
+def test_overloaded_pump_gives_its_lockout_answer_in_time(bin_directory, tmp_path):
+    def check_last_rotation(report):
+        rotations = [entry for entry in report["rotations"] if entry["trigger"] == "rotate"]
+        if rotations[-1]["lockout_s"] > LOCKOUT_LIMIT_S:
+            raise KnownIssueError(rotations[-1]["lockout_s"])
+
+    output = tmp_path / "output"
+    check_last_rotation(
+        run_simulation(bin_directory, "--random", OVERLOAD_SEED, "--output", output))
+    for seed in range(1, 11):
+        check_last_rotation(run_simulation(bin_directory, output / "scenario.toml", "--seed", seed))
 
 
 @mark_known_issue("the summaries of many pumps wait for the slow channel")

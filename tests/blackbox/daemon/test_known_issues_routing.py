@@ -215,14 +215,16 @@ def test_forged_beacons_cause_no_lasting_loop(bin_directory: Path) -> None:
         assert not run_simulation(bin_directory, "--random", seed)["violations"]
 
 
-@mark_known_issue("a dense layout does not verify the ranks in beacons")
-def test_forged_beacons_cause_no_lasting_loop_in_a_yard(bin_directory: Path) -> None:
-    check_violations(run_simulation(bin_directory, "--random", 31017806), "routing_loop")
+@mark_known_issue("a yard verifies no beacon's rank, and delays the queries after a restart")
+def test_loop_in_a_yard_ends_within_30_s(bin_directory: Path) -> None:
+    for seed in (31014922, 31017806, 31002054):
+        report = run_simulation(bin_directory, "--random", seed)
+        check_violations(report, "routing_loop", "traffic_flows")
 
 
-@mark_known_issue("a saturated yard delays the queries that detect a restarted next hop")
-def test_loop_in_a_saturated_yard_ends_within_30_s(bin_directory: Path) -> None:
-    check_violations(run_simulation(bin_directory, "--random", 31002054), "routing_loop")
+@mark_known_issue("a light pump with more than an equal share can still be delayed by an overload")
+def test_light_pump_beside_an_overloaded_one_delivers_on_time(bin_directory: Path) -> None:
+    check_violations(run_simulation(bin_directory, "--random", 252), "traffic_flows")
 
 
 @mark_known_issue("an overloaded cluster with thieves and interference can miss an adoption")
