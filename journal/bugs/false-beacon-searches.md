@@ -40,3 +40,5 @@ Of seven scenarios that violated `frame_rate` in a campaign, four pass now: 3100
 
 Before the fix, these three sent 519, 569 and 130 frames a second, so two are worse. No further fix was tried. Rarer probes or searches would delay the adoption after a heal, above all under weak interference, so they need a campaign.
 The expected failure is `test_probes_of_a_lost_link_keep_the_frame_rate`.
+
+Three scenarios of the black-box sample keep every older promise, but send 1.6 to 3.2 times the undisturbed rate: 11320, and 3 and 8 with `--moves`. They were not traced. Their expected failure is `test_random_scenario_also_regains_its_frame_rate`.

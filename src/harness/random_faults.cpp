@@ -385,9 +385,10 @@ class FaultGenerator {
     IdSet honest_ids = list_nearest({}, 0, field_.nodes.size());
     for (const NodeId id : stolen_) honest_ids.erase(id);
     IdSet holder_ids = honest_ids;
-    for (const auto& [time_s, event] : events_)
-      std::erase_if(holder_ids,
-                    [&](NodeId id) { return event.loses_disk && event.nodes.contains(id); });
+    for (const auto& [time_s, event] : events_) {
+      if (!event.loses_disk) continue;
+      for (const NodeId id : event.nodes) holder_ids.erase(id);
+    }
     if (!holder_ids.empty() || honest_ids.empty()) return;
     const NodeId holder_id = *honest_ids.begin();
     for (auto& [time_s, event] : events_) {

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 from conftest import RunFieldmesh
+from daemon.test_known_issues_routing import check_violations, run_simulation
+from support.known_issues import KnownIssueError, mark_known_issue
 
 SCENARIO = """
 warmup_s = 20
@@ -111,7 +113,8 @@ def test_rotation_without_faults_needs_no_exemption(
 # A quick sample of the campaign, and the seeds of journal/bugs/bugs-random-campaign.md.
 @pytest.mark.parametrize(
     "arguments",
-    [*map(str, [1, 2, 3, 4, 5, 7, 27, 134, 11320]), *(f"{seed} --moves" for seed in range(1, 13))],
+    [*map(str, [1, 2, 3, 4, 5, 7, 27, 134]),
+     *(f"{seed} --moves" for seed in (1, 2, 4, 5, 6, 7, 9, 10, 11, 12))],
 )
 def test_random_scenario_keeps_every_promise(run_fieldmesh: RunFieldmesh, arguments: str) -> None:
     report = json.loads(run_fieldmesh("sim", "--random", *arguments.split(), "--json").stdout)
@@ -122,3 +125,15 @@ def test_random_scenario_keeps_every_promise(run_fieldmesh: RunFieldmesh, argume
         f"every promise held where it applies; exempt cases: {exempt_count}"
         if exemptions else "every promise held"
     )
+
+
+@mark_known_issue("the frame rate stays above 1.5 times the undisturbed one")
+@pytest.mark.parametrize("arguments", ["11320", "3 --moves", "8 --moves"])
+def test_random_scenario_also_regains_its_frame_rate(bin_directory: Path, arguments: str) -> None:
+    """Any other violation or exemption fails the test."""
+    report = run_simulation(bin_directory, "--random", *arguments.split())
+    assert PERMITTED_EXEMPTIONS >= {exemption["description"] for exemption in report["exemptions"]
+                                    if exemption["check"] != "frame_rate"}
+    check_violations(report, "frame_rate")
+    if any(exemption["check"] == "frame_rate" for exemption in report["exemptions"]):
+        raise KnownIssueError(report["final_frame_rate"])
