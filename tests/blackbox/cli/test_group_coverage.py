@@ -222,7 +222,7 @@ def test_block_fails_while_a_listed_spare_is_running(station, local_mesh, run_va
     local_mesh.stop_node(OWN)
     run_valve("close", OWN)
     clock = FakeClock(station)
-    clock.set_offset(301)
+    clock.set_offset(301, uptime_offset_s=301)
     clock.start_pump()
     run_valve("close", "--block=East")
 
