@@ -217,14 +217,28 @@ def test_forged_beacons_cause_no_lasting_loop(bin_directory: Path) -> None:
 
 @mark_known_issue("a yard verifies no beacon's rank, and delays the queries after a restart")
 def test_loop_in_a_yard_ends_within_30_s(bin_directory: Path) -> None:
-    for seed in (31014922, 31017806, 31002054):
-        report = run_simulation(bin_directory, "--random", seed)
-        check_violations(report, "routing_loop", "traffic_flows")
+    report = run_simulation(bin_directory, "--random", 31014922)
+    check_violations(report, "routing_loop", "traffic_flows")
+
+
+def test_loop_in_a_saturated_yard_ends_within_30_s(bin_directory: Path) -> None:
+    assert not run_simulation(bin_directory, "--random", 31002054)["violations"]
+
+
+@mark_known_issue("thieves in a dense yard can make a message late")
+def test_forged_beacons_in_a_yard_delay_no_message(bin_directory: Path) -> None:
+    """A loop fails the test."""
+    check_violations(run_simulation(bin_directory, "--random", 31017806), "traffic_flows")
 
 
 @mark_known_issue("a light pump with more than an equal share can still be delayed by an overload")
 def test_light_pump_beside_an_overloaded_one_delivers_on_time(bin_directory: Path) -> None:
-    check_violations(run_simulation(bin_directory, "--random", 252), "traffic_flows")
+    report = run_simulation(bin_directory, "--random", 252)
+    late_sender_ids = {violation["node"] for violation in report["violations"]}
+    assert len(late_sender_ids) <= 1
+    for violation in report["violations"]:
+        assert float(violation["message"].split()[-2]) <= 120, violation
+    check_violations(report, "traffic_flows")
 
 
 @mark_known_issue("an overloaded cluster with thieves and interference can miss an adoption")

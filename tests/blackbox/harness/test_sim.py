@@ -130,10 +130,11 @@ def test_random_scenario_keeps_every_promise(run_fieldmesh: RunFieldmesh, argume
 @mark_known_issue("the frame rate stays above 1.5 times the undisturbed one")
 @pytest.mark.parametrize("arguments", ["11320", "3 --moves", "8 --moves"])
 def test_random_scenario_also_regains_its_frame_rate(bin_directory: Path, arguments: str) -> None:
-    """Any other violation or exemption fails the test."""
+    """A ratio above 3.5, or any other violation or exemption, fails the test."""
     report = run_simulation(bin_directory, "--random", *arguments.split())
     assert PERMITTED_EXEMPTIONS >= {exemption["description"] for exemption in report["exemptions"]
                                     if exemption["check"] != "frame_rate"}
+    assert report["final_frame_rate"]["ratio"] <= 3.5
     check_violations(report, "frame_rate")
     if any(exemption["check"] == "frame_rate" for exemption in report["exemptions"]):
         raise KnownIssueError(report["final_frame_rate"])
