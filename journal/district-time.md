@@ -135,9 +135,8 @@ The doubled current with 64 close pumps was not traced; relays that stay awake f
 
 | Target | Measurement | To try |
 | --- | --- | --- |
-| The district's answer in 15 s | On seeds 8301 to 8303, 90% confirm in 3 s, but the last few controllers only after 14.4, 12.3 and 17.6 s. On the first two they wait 11.5 and 8.5 s for a repeat, and hardly a ping is answered. The mesh then sleeps again, so the result takes 5.3 to 6.5 s. Four runs of earlier commits, on two other seeds, ended within 6.6 s, so it is probably a regression. | Trace whether those controllers are awaited and pinged, and bisect from a965ad38. |
 | No late reading | Single readings take 25 to 30 s, at a p99 of 2.3 s. | A lost packet waits for a timeout that follows the loaded round trip. |
-| The tenth year's 120 s and 60 s | On seeds 8402 and 8403, 338 and 111 of the failed pump's 40,000 readings take over 120 s, and 18 and 9 other messages over 60 s. Those go to a standby and to pump 3, each beside a sinkhole. | Pacing that sees a late sector of the standby's own cell; a split of the guests by load |
+| The tenth year's 120 s and 60 s | On seeds 8402 and 8403, 338 and 111 of the failed pump's 40,000 readings take over 120 s, and 18 and 9 other messages over 60 s. Those go to a standby and to pump 3, each beside a sinkhole. [Seed 8602](campaign-at-the-limits.md#larger-fields) is worse. | Pacing that sees a late sector of the standby's own cell; a split of the guests by load |
 | `full_40000` in 2 s | The last confirmation comes at 1.4 to 1.5 s, and its result takes 0.5 to 1.0 s. It crosses the field during the route refresh, at 6.5 ms a hop instead of 3.4. | A cheaper refresh. A later one would delay the recovery from a sinkhole. |
 | The cold start | It is unchanged, and takes two thirds of a run's wall time: 270,000 route updates a second. | |
 
@@ -147,3 +146,4 @@ The doubled current with 64 close pumps was not traced; relays that stay awake f
 One machine with 32 cores repeated that run with a trace of each batch and ping, for 9 minutes.
 
 They were [controllers in a failover](bugs/guest-confirms-late.md), which confirmed only with their next reading. Every other pump had its result after 4.4 s.
+Before that fix, seeds 8301 to 8303 answered in 19.7, 17.5 and 24.1 s, and the guess was a regression since a965ad38. It was none. With the fix, seed 8301 answers in 10.4 s.

@@ -436,3 +436,15 @@ A tester who had written none of the changes reviewed them, and ran the old and 
 | Any earlier move excuses `refused` after a lost disk | **Looser for closes, and restored** for them. By reading. |
 | `may_refuse` counts a fault until 1 s after the reply | Stricter, except for a reply later than 29 s. **Restored:** both limits apply. By reading. |
 | `ControllerRefusesTheClose...`, the two `*UnnoticedFailover*` tests, three histories, `check_losses_are_counted` and the other narrowings | As strict or stricter. By reading. |
+
+## Tests changed after failures of the full suite
+
+A model that had written none of them read these changes. The corrections have no second review.
+
+| Change | Verdict |
+| --- | --- |
+| `test_block_fails_while_a_listed_spare_is_running` also advances the boot clock | As strict. The old test took a step of the wall clock for elapsed time. |
+| More seeds in the expected failures of the blackout and the overloaded lockout | As strict, but the blackout's seeds 1 to 3 do not run while 5 or 11 fails. |
+| Two expected failures of cycles in a yard were merged behind seed 31014922 | **Weaker, and split again.** Seeds 31002054 and 31017806 have no cycle now, by chance, and a cycle fails their tests. Only 31014922 shows one, and which of the two known causes it has is not traced. |
+| Seed 252 went from a passing test to an expected failure | **An open regression,** which was neither traced nor fixed. The test now fails beyond one late sender or 120 s. |
+| Seeds 11320, `3 --moves` and `8 --moves` became expected failures of `frame_rate` | **Weaker.** The check is new, so the defect may be older. The ratio is now bounded, and the issue is listed. |

@@ -146,6 +146,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A failed sync made later commits non-durable](failed-sync-then-power-loss.md)
 - [A wipe that failed twice left an earlier key on flash](failed-wipe-waits-for-next-key.md)
 - [An applied close was `refused`, and a delivered message had `delivery: none`](failed-write-hides-delivery.md)
+- [Beacon searches started without any interference](false-beacon-searches.md)
 - [A node was `running` an image that it never installed, and counts were false](false-image-states.md)
 - [`readings_lost` claimed losses that the pump could not know of](false-readings-lost-alarm.md)
 - [field_device.py exited with the actuator on if its first write failed](field-device-exits-at-start.md)
@@ -157,6 +158,7 @@ Each record says how a bug was found, its cause, its fix and its test. [Known is
 - [A flash of 0.1.0 did not show what a corrupt order revoked](first-release-forgets-corrupt-order.md)
 - [Many revoked ids hid a corrupt order](floor-misses-lost-id.md)
 - [A site list without this pump was used](foreign-site-list-is-used.md)
+- [A forged rank closed a cycle of next hops](forged-rank-closes-cycle.md)
 - [Forged beacons falsified a neighbour's sample phase](forged-sample-phase.md)
 - [Earlier forgeries kept a genuine order out](forgeries-keep-order-out.md)
 - [A successor that had once borrowed the controller raised no gap](former-borrower-as-successor.md)

@@ -34,5 +34,5 @@ There, 100 s of the overloaded pump's packets are already queued when pacing beg
 **Tests.** `SharedOverloadHeavyTest.LightPump*` run the whole scenarios again. `DelayedPacketsThatNoNeighborHasRefusedLeaveInOneBurst`, `PacingRequestIsExpeditedAndWaitsForRoomInTheQueue`
 and `AnswersToTheOwnersMessagesDoNotPostponeItsReadings` cover the causes. `test_light_pump_in_an_overloaded_yard_delivers_on_time` is the expected failure.
 
-**Seed 252 fails again** after unrelated changes of links and routes: one controller's messages take 113 s. That was not traced, so the fix helps but does not end the bug. The whole seed is the expected failure
+**Seed 252 fails again** after later changes of links and routes: one controller's messages take 113 s. That was not traced, so the fix helps but does not end the bug. The whole seed is the expected failure
 `test_light_pump_beside_an_overloaded_one_delivers_on_time`, and seed 188 stays a passing test.
