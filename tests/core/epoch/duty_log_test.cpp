@@ -231,7 +231,9 @@ TEST_F(DutyLogTest, OrderOutlastsEveryLaterDelegationThatTheAuthoritySigns) {
     ASSERT_TRUE(other.receive_order(DelegatedKey(authority, 3, {}, serial).get_delegation()));
   EXPECT_THAT(authority.sign_delegation({.id_limit = 3}).error().message, HasSubstr("--void 5"));
   ASSERT_TRUE(other.receive_order(authority.sign_delegation({})->bytes));
-  EXPECT_FALSE(authority.sign_delegation({}));
+  // No serial is left: a delegation is refused, and a cancellation repeats the last one.
+  EXPECT_FALSE(authority.sign_delegation({.id_limit = 3}));
+  EXPECT_EQ(other.receive_order(authority.sign_delegation({})->bytes), OrderOutcome::kRedundant);
   EXPECT_EQ(other.log->get_state().digest, authority.derive_final_key().state_digest);
 
   while (node.fetch_orders(other)) continue;
