@@ -448,3 +448,4 @@ A model that had written none of them read these changes. The corrections have n
 | Two expected failures of cycles in a yard were merged behind seed 31014922 | **Weaker, and split again.** Seeds 31002054 and 31017806 have no cycle now, by chance, and a cycle fails their tests. Only 31014922 shows one, and which of the two known causes it has is not traced. |
 | Seed 252 went from a passing test to an expected failure | **An open regression,** which was neither traced nor fixed. The test now fails beyond one late sender or 120 s. |
 | Seeds 11320, `3 --moves` and `8 --moves` became expected failures of `frame_rate` | **Weaker.** The check is new, so the defect may be older. The ratio is now bounded, and the issue is listed. |
+| `OrderOutlastsEveryLaterDelegation...` expects the last cancellation to be repeated instead of refused | As strict for its property. The refusal that an outdated authority has lost has no test. |

@@ -233,7 +233,9 @@ TEST_F(DutyLogTest, OrderOutlastsEveryLaterDelegationThatTheAuthoritySigns) {
   ASSERT_TRUE(other.receive_order(authority.sign_delegation({})->bytes));
   // No serial is left: a delegation is refused, and a cancellation repeats the last one.
   EXPECT_FALSE(authority.sign_delegation({.id_limit = 3}));
-  EXPECT_EQ(other.receive_order(authority.sign_delegation({})->bytes), OrderOutcome::kRedundant);
+  const auto repetition = authority.sign_delegation({});
+  ASSERT_TRUE(repetition);
+  EXPECT_EQ(other.receive_order(repetition->bytes), OrderOutcome::kRedundant);
   EXPECT_EQ(other.log->get_state().digest, authority.derive_final_key().state_digest);
 
   while (node.fetch_orders(other)) continue;
