@@ -30,12 +30,12 @@ The checks are stricter than those of 0.4.0, and two are new, so the counts do n
 | --- | --- | --- |
 | `full_40000`: adoption; answer, s | 9301 to 9303 | 1.07, 1.05, 1.32; 2.21, 2.00, 2.32. Before these fixes: 1.05, 1.08, 1.42; 2.42, 2.02, 2.08. |
 | `district_100000`: answer; slowest reading, s | 8301, 8401, 8501 | 10.4, 10.2, 8.1; 27, 22, 17. No violation. The fix was found on seed 8301, so only two are fresh. |
-| `district_tenth_year`: adoption; slowest reading, s | 8602 | 4.9; 269, with 1,209 violations |
+| `district_tenth_year`: adoption; slowest reading, s | 8602, 8603 | 4.9, 5.6; 269, 201, with 1,209 and 93 violations. One command of seed 8603 took 292 s under an exemption. |
 | `split_40000`: one key after the heal, s | 1401 to 1403 | 1.0, 1.0, 4.8 |
 | `synchronized_failover`: slowest reading, s | 9301, 9302 | 89, 86 |
 | `cold_start_13333`: reading p99; slowest, s | 1402 to 1404 | 32, 2.3, 3.3; 68, 4.6, 19 |
 
-**The tenth year is worse than before these fixes**, when seeds 8402 and 8403 had 243 and 74 violations, and slowest readings of 210 and 186 s. 1,203 of the 1,209 are readings of 580 controllers for pump 8, which has a sinkhole 500 m away.
+**Seed 8602 of the tenth year is worse than any run before these fixes**, when seeds 8402 and 8403 had 243 and 74 violations, and slowest readings of 210 and 186 s. 1,203 of the 1,209 are readings of 580 controllers for pump 8, which has a sinkhole 500 m away.
 They were sent from 43 s after pump 1's failure until the traffic ended; 385 took over 60 s, and the slowest 230 s. It is not traced. The seeds differ, so a regression is neither shown nor excluded: run seed 8402 on this code first.
 
 **The cold start**, counted on seed 1401 before these fixes. The pump completes about 120 handshakes a second, so 13,333 take 110 s, and the last ends 20 s after the traffic has begun. Its radio is then the limit. It gets 150 to 200 hellos a second, of which a third are
