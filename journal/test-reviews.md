@@ -449,3 +449,4 @@ A model that had written none of them read these changes. The corrections have n
 | Seed 252 went from a passing test to an expected failure | **An open regression,** which was neither traced nor fixed. The test now fails beyond one late sender or 120 s. |
 | Seeds 11320, `3 --moves` and `8 --moves` became expected failures of `frame_rate` | **Weaker.** The check is new, so the defect may be older. The ratio is now bounded, and the issue is listed. |
 | `OrderOutlastsEveryLaterDelegation...` expects the last cancellation to be repeated instead of refused | As strict for its property. The refusal that an outdated authority has lost has no test. |
+| `SlowScriptDoesNotRunAgainWithEachTransaction` uses a database in memory | **Not reviewed.** It failed once under load. By reading, space that other processes freed made a retry due. The assertions are unchanged. |

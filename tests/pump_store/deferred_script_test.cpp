@@ -8,9 +8,8 @@ namespace fieldmesh {
 namespace {
 
 TEST(DeferredScriptTest, SlowScriptDoesNotRunAgainWithEachTransaction) {
-  SqliteFixture fixture;
-  fixture.store.reset();
-  Database database = open_station_database(fixture.path).value();
+  // On a disk, space that another process frees would make a retry due.
+  Database database(":memory:", Database::Access::kReadWrite);
   int run_count = 0;
   sqlite3_create_function(
       database.get_handle(), "run_slowly", 0, SQLITE_UTF8, &run_count,
